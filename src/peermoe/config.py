@@ -11,6 +11,8 @@ from peermoe.text_files import read_text
 
 BYTES_PER_MEGABIT = 125_000
 
+MAX_DOMAIN_LENGTH = 63
+DomainName = Annotated[str, Meta(min_length=1, max_length=MAX_DOMAIN_LENGTH)]
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Address = Annotated[str, Meta(pattern=r"^([^\s:]+|\[[\w:.%-]+\]):\d{1,5}$", max_length=259)]
@@ -146,6 +148,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     # where that memory is free and the trainer holds the GIL. See journal/prediction-isolation.md.
     prediction_process: bool | None = None
     disk_limit_mb: Positive | None = None
+    # Clinics that can fail together, such as those of one region, name the same one.
+    domain: DomainName | None = None
     # Present if this node is also a ledger witness.
     witness: Credentials | None = None
 

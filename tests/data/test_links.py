@@ -56,3 +56,12 @@ def test_invalid_row_is_named(tmp_path, rows, message):
     (tmp_path / "links.csv").write_text(HEADER + rows)
     with pytest.raises(InputError, match=message):
         read_links(tmp_path / "links.csv")
+
+
+def test_domain_column_is_optional_in_any_position_and_letter_case(tmp_path):
+    path = tmp_path / "links.csv"
+    path.write_text("clinic;Domain;uplink_mbps;downlink_mbps;inbound\na;North;1;2;true\nb;;1;2;true\n")
+    links = read_links(path)
+    assert links == {"a": Link(1, 2, True, "north"), "b": Link(1, 2, True)}
+    write_links(links, path)
+    assert read_links(path) == links

@@ -313,6 +313,7 @@ class ClinicNode:
                 unmasking_key=self.rounds.shared_updates.unmasking_key,
                 redial_s=context.link.estimate_redial_s(),
                 legacy_versions=legacy_versions if self.adopt_state else None,
+                domain=config.domain,
                 has_training_notes=config.train and bool(self._health.health.note_count),
             )
         )

@@ -2,17 +2,23 @@
 
 import csv
 import re
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
-from peermoe.data.table import iterate_rows
+from peermoe.config import MAX_DOMAIN_LENGTH
+from peermoe.data.table import iterate_rows, parse_table
 from peermoe.errors import InputError
 from peermoe.text_files import read_text
 
+T = TypeVar("T")
+
 LINK_COLUMNS = ("clinic", "uplink_mbps", "downlink_mbps", "inbound")
+_DOMAIN_COLUMN = "domain"
 # The inbound clinics that a network needs to make progress through one failure.
 FAULT_TOLERANT_INBOUND_COUNT = 5
 
@@ -35,6 +41,8 @@ class Link:
     uplink_mbps: float
     downlink_mbps: float
     inbound: bool
+    # The clinic's failure domain, in lower case.
+    domain: str | None = None
 
 
 # The percentage of clinics on each link, fastest first.
@@ -68,6 +76,15 @@ def assign_links(profile: str, clinic_count: int, seed: int) -> list[Link]:
     return [links[index] for index in np.random.default_rng(seed).permutation(clinic_count)]
 
 
+def spread_domains(items: Iterable[T], get_domain: Callable[[T], str | None]) -> list[T]:
+    """Put each domain's first item before every domain's second one, and keep the order otherwise."""
+    counts, ranked = Counter[str | None](), []
+    for item in items:
+        ranked.append((counts[domain := get_domain(item)], item))
+        counts[domain] += domain is not None
+    return [item for _, item in sorted(ranked, key=lambda pair: pair[0])]
+
+
 def _parse_rate(location: str, column: str, value: str) -> float:
     if not _RATE_PATTERN.fullmatch(value) or not (rate := float(value.replace(",", "."))):
         raise InputError(
@@ -77,19 +94,31 @@ def _parse_rate(location: str, column: str, value: str) -> float:
     return rate
 
 
+def _has_domain_column(path: Path, content: str) -> bool:
+    try:
+        return any(True for _ in parse_table(path, content, (*LINK_COLUMNS, _DOMAIN_COLUMN)))
+    except InputError:
+        return False
+
+
 def read_links(path: Path) -> dict[str, Link]:
     links: dict[str, Link] = {}
-    rows = iterate_rows(path, read_text(path, "utf-8"), LINK_COLUMNS)
-    for row_number, (clinic, uplink, downlink, inbound) in rows:
+    content = read_text(path, "utf-8")
+    columns = (*LINK_COLUMNS, _DOMAIN_COLUMN) if _has_domain_column(path, content) else LINK_COLUMNS
+    for row_number, (clinic, uplink, downlink, inbound, *optional) in iterate_rows(path, content, columns):
+        domain = "".join(optional).casefold()
         location = f"{path}, row {row_number}"
         if not clinic or clinic in links:
             raise InputError(f"{location}: the clinic name {clinic[:80]!r} is empty or listed twice")
         if inbound.lower() not in _BOOLEANS:
             raise InputError(f"{location}: inbound is {inbound[:40]!r}; expected true or false")
+        if len(domain) > MAX_DOMAIN_LENGTH:
+            raise InputError(f"{location}: the domain has over {MAX_DOMAIN_LENGTH} characters")
         links[clinic] = Link(
             _parse_rate(location, "uplink_mbps", uplink),
             _parse_rate(location, "downlink_mbps", downlink),
             _BOOLEANS[inbound.lower()],
+            domain or None,
         )
     return links
 
@@ -102,9 +131,11 @@ def _format_rate(rate: float) -> str:
 def write_links(links: Mapping[str, Link], path: Path) -> None:
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(LINK_COLUMNS)
+        has_domains = any(link.domain for link in links.values())
+        writer.writerow([*LINK_COLUMNS, *[_DOMAIN_COLUMN] * has_domains])
         for clinic, link in links.items():
             inbound = str(link.inbound).lower()
             writer.writerow(
                 [clinic, _format_rate(link.uplink_mbps), _format_rate(link.downlink_mbps), inbound]
+                + [link.domain or ""] * has_domains
             )

@@ -29,6 +29,7 @@ _COMMENTS: Final = {
     "initial_model_file": "The export that the network was created from. Needed until its first round.",
     "upload_slots": "The most peers that are sent large blobs at a time.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
+    "domain": "Clinics that can fail together name the same one. Replicas are then kept in two domains.",
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
     "witness": "This node also keeps a copy of the ledger, under these credentials.",
     "api": "Plain HTTP on 127.0.0.1. Requests need 'Authorization: Bearer <content of token_file>'.\n"
@@ -48,6 +49,7 @@ _EXAMPLES: Final = {
     "vocabulary": "words.txt",
     "encoder_directory": "encoder",
     "disk_limit_mb": 20000,
+    "domain": "north",
 }
 
 

@@ -44,6 +44,7 @@ class SiteOptions:
     listen_address: str | None = None
     advertised_address: str | None = None
     disk_limit_mb: float | None = None
+    domain: str | None = None
     model: str | None = None
     encoder_directory: Path | None = None
     labels: Sequence[str] | None = None
@@ -80,6 +81,7 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
         model_factory=None if site.model in PACKAGED_MODELS else site.model,
         encoder_directory=site.encoder_directory,
         disk_limit_mb=site.disk_limit_mb,
+        domain=site.domain,
         initial_model_file=site.initial_model_file,
     )
 

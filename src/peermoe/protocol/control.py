@@ -13,7 +13,7 @@ from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Count
 from peermoe.blobs.plan import Plan, SumNode
 from peermoe.blobs.store import Digest, Pin
-from peermoe.config import Address
+from peermoe.config import Address, DomainName
 from peermoe.data.exports import ExportProblem
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import BlobDigestMixin
@@ -76,6 +76,7 @@ class Hello(_Message, frozen=True):
     ) = None
     # `Health` states it too, but follows the Welcome, which the clinic may never receive.
     has_training_notes: bool = False
+    domain: DomainName | None = None
 
 
 class Lost(_Message, frozen=True):

@@ -103,6 +103,8 @@ class ClinicView(msgspec.Struct, kw_only=True):
     state: str
     absent_s: float | None
     inbound: bool
+    # Its declared failure domain, in lower case.
+    domain: str | None = None
     uplink_mbps: float | None
     downlink_mbps: float | None
     held_blob_count: int

@@ -125,7 +125,7 @@ class Attempt:
             self.failed_roots[clinic] = "it disconnected"
 
     def find_agreement(self) -> tuple[PlanResult | None, list[str]]:
-        """Return the result that most live roots hold, and those roots."""
+        """Return the result that most live roots hold, and up to two of them as its holders."""
         holdings, agreeing = self._context.holdings, defaultdict(list)
         for root, result in self.results.items():
             if self._context.fleet.is_live(root) and all(
@@ -133,14 +133,16 @@ class Attempt:
                 for digest in result.list_digests()
             ):
                 agreeing[result].append(root)
-        return max(agreeing.items(), key=lambda item: len(item[1]), default=(None, []))
+        agreed, roots = max(agreeing.items(), key=lambda item: len(item[1]), default=(None, []))
+        return agreed, list(self._context.fleet.domains.choose_holders(roots))
 
     def count_missing_roots(self, agreeing_count: int) -> int:
         return 2 - agreeing_count - len(self.list_progressing_roots())
 
     def add_roots(self, count: int) -> bool:
         """Return False if no root is working, and no further one may be added."""
-        replacements = self._context.placement.choose_roots(count, self.roots, type(self.plan))
+        kept = [*self.find_agreement()[1], *self.list_progressing_roots()]
+        replacements = self._context.placement.choose_roots(count, kept, self.roots, type(self.plan))
         if len(self.roots) < _MAX_ROOTS:
             self._add_roots(replacements)
         return bool(self._list_working_roots())

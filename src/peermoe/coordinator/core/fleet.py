@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from peermoe.coordinator.core.domains import FailureDomains
 from peermoe.coordinator.core.isolation import find_isolated_clinics
 from peermoe.ledger.promotions import Promotion
 from peermoe.protocol.control import Health, Hello
@@ -86,11 +87,13 @@ class Fleet:
         self.unreachable_peers: dict[str, tuple[str, ...]] = {}
         self.isolated_names: set[str] = set()
         self.problem_counts: Counter[str] = Counter()
+        self.domains = FailureDomains(self.can_hold)
 
     def connect_member(self, name: str, hello: Hello) -> Member:
         member = self.members.setdefault(name, Member(name, absent_since=self.now))
         member.peer = Peer(name, hello.address) if hello.address else None
         (self.inbound_names.add if member.peer else self.inbound_names.discard)(name)
+        self.domains.set_domain(name, hello.domain, bool(member.peer))
         member.uplink_mbps, member.downlink_mbps = hello.uplink_mbps, hello.downlink_mbps
         member.has_initial_weights = hello.has_initial_weights
         member.unmasking_key = hello.unmasking_key or b""

@@ -108,7 +108,7 @@ class CoordinatorMachine:
             case events.SharedWeightsComputed():
                 self._shared_weights, placement = event, self._context.placement
                 names = placement.list_first_holders(SHARED)
-                candidates = self._fleet.list_peers(names + placement.choose_peers(3, names))
+                candidates = self._fleet.list_peers(names + placement.choose_further_peers(3, names))
                 self._effects.append(events.PlaceSharedWeights(candidates))
             case events.SharedStepEnded():
                 self._shared_weights, self._scheduler.shared_sample = None, set()
@@ -375,7 +375,8 @@ class CoordinatorMachine:
         if weights is None or current is None or current.number != weights.round:
             return
         confirmed = self._context.holdings.find_digest_holders(SHARED, weights.digest)
-        holders = sorted(filter(self._fleet.can_hold, confirmed))
+        # The coordinator uploads only two copies, so repair separates those of one domain.
+        holders = self._fleet.domains.spread_names(sorted(filter(self._fleet.can_hold, confirmed)))
         if len(holders) < 2 or self._state.get_head(SHARED).number != weights.parent_version:
             return
         self._context.outbox.append_record(

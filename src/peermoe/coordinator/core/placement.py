@@ -66,6 +66,8 @@ class _Group:
     previous_active: set[str] = field(default_factory=set)
     # The holders to which its members have been asked to connect.
     announced: set[str] = field(default_factory=set)
+    # `Placement._arrival_count` when the candidates were chosen.
+    arrival_count: int = 0
 
     @property
     def holders(self) -> list[str]:
@@ -90,12 +92,15 @@ class Placement:
         # The codec's size is an upper bound, which each round's mean replaces.
         self._contribution_size: float = codec.typical_size
         self._merged_bytes = self._merged_count = 0
+        # Rises with each peer that may bring a failure domain which a group lacks.
+        self._arrival_count = 0
         self._estimate_group_cost()
 
     def add_peer(self, name: str) -> None:
         """Rank a clinic that has become live, possibly with a new link or address."""
         if peer := self._fleet.members[name].peer:
             heapq.heappush(self._heap, self._rank_peer(name))
+            self._arrival_count += bool(self._fleet.domains.declared)
             if self._peers.setdefault(name, peer) != peer:
                 self._peers[name] = peer
                 for group in (group for groups in self._groups.values() for group in groups):
@@ -144,9 +149,27 @@ class Placement:
             heapq.heappush(self._heap, entry)
         return chosen
 
-    def choose_roots(self, count: int, excluded: Collection[str], plan_type: type) -> list[str]:
-        """Like `choose_peers`. The reserves of full clinics are used once no retention step frees space."""
-        fleet, chosen = self._fleet, self.choose_peers(count, excluded)
+    def choose_further_peers(
+        self, count: int, holders: Collection[str], excluded: Collection[str] = ()
+    ) -> list[str]:
+        """Like `choose_peers`, but from each failure domain in turn, and first from those `holders` lack."""
+        domains, unavailable = self._fleet.domains, {*holders, *excluded}
+        if not domains.declared:
+            return self.choose_peers(count, unavailable)
+        chosen, avoided = list[str](), domains.list_neighbours(holders)
+        while len(chosen) < count:
+            names = self.choose_peers(1, unavailable.union(chosen, avoided))
+            if not (names or avoided):
+                break
+            chosen += names
+            avoided = avoided | domains.list_neighbours(names) if names else set()
+        return chosen
+
+    def choose_roots(
+        self, count: int, roots: Collection[str], excluded: Collection[str], plan_type: type
+    ) -> list[str]:
+        """Complete `roots`. The reserves of full clinics are used once no retention step frees space."""
+        fleet, chosen = self._fleet, self.choose_further_peers(count, roots, excluded)
         if len(chosen) < count and self._state.retention_limit == 0:
             names = sorted(fleet.inbound_names.difference(excluded))
             chosen += [name for name in names if fleet.has_reserve(name, plan_type)][: count - len(chosen)]
@@ -154,8 +177,9 @@ class Placement:
 
     def complete_roots(self, preferred: list[str], plan_type: type) -> list[str]:
         """Return a plan's first roots. With an empty retention window, a third result has no space."""
-        roots = preferred[: 2 if self._state.retention_limit == 0 else ROOT_COUNT]
-        return roots + self.choose_roots(2 - len(roots), roots, plan_type)
+        root_count = 2 if self._state.retention_limit == 0 else ROOT_COUNT
+        roots = self._fleet.domains.spread_names(preferred)[:root_count]
+        return roots + self.choose_roots(2 - len(roots), roots, roots, plan_type)
 
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.
@@ -169,7 +193,9 @@ class Placement:
             first, substitutes = peers[: self._copy_count], peers[self._copy_count :]
             group.rankings = tuple(first[i:] + first[:i] + substitutes for i in range(self._copy_count))
         peers = group.rankings[zlib.crc32(clinic.encode()) % self._copy_count]
-        peers = [peer for peer in peers if peer.name != clinic] if clinic in candidates else peers
+        if clinic in candidates:
+            others = (peer.name for peer in peers if peer.name != clinic)
+            peers = self._fleet.list_peers(self._fleet.domains.spread_names(others))
         return self._replace_unreachable_holders(clinic, peers) if self._fleet.isolated_names else peers
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
@@ -302,7 +328,10 @@ class Placement:
         for name in alternatives:
             costs_s[name] = self._estimate_cost_s(name, size_share, self.loads[name] + group.load)
         slowest = max(holders, key=costs_s.__getitem__, default=None)
-        best = min((name for name in costs_s if name not in holders), key=costs_s.__getitem__, default=None)
+        neighbours = self._fleet.domains.list_neighbours(set(holders) - {slowest or ""}).union(holders)
+        best = min(
+            (name for name in costs_s if name not in neighbours), key=costs_s.__getitem__, default=None
+        )
         if not (slowest and best):
             return
         # A large group moves to a much faster link for any gain. A move back needs the full ratio.
@@ -315,7 +344,12 @@ class Placement:
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
         fleet, candidates = self._fleet, group.candidates
-        if len(candidates) < _CANDIDATE_COUNT or not fleet.can_hold(*candidates):
+        if (
+            len(candidates) < _CANDIDATE_COUNT
+            or not fleet.can_hold(*candidates)
+            or group.arrival_count != self._arrival_count
+            or fleet.domains.needs_other_domain(candidates[:2])
+        ):
             # A substitute replaces a lost holder, because uploads have already turned to it.
             kept = (name for name in candidates if name in group.holders or not fleet.members[name].is_slow)
             self._set_candidates(group, list(filter(fleet.can_hold, kept)))
@@ -323,8 +357,13 @@ class Placement:
 
     def _set_candidates(self, group: _Group, names: list[str]) -> None:
         previous = group.get_loads()
+        domains = self._fleet.domains
+        if domains.declared:
+            # A second clinic of one domain gives way to a domain that the group lacks.
+            further = self.choose_further_peers(_CANDIDATE_COUNT, names)
+            names = domains.spread_names(names + further)[:_CANDIDATE_COUNT]
         group.candidates = names + self.choose_peers(_CANDIDATE_COUNT - len(names), names)
-        group.rankings = ()
+        group.rankings, group.arrival_count = (), self._arrival_count
         self._change_loads(previous, group.get_loads())
 
     def _change_loads(self, previous: dict[str, float], current: dict[str, float]) -> None:

@@ -196,7 +196,8 @@ class Repairer:
         confirmed = self.replicas.find_reporters(lineage, head)
         # No merge can start while both holders of a head are away, so a head gets a shorter grace period.
         grace_s = self._get_grace_s(POLL_S, is_merge_input=True)
-        if head.holders and all(self._may_return(name, confirmed, grace_s) for name in head.holders):
+        is_held = head.holders and all(self._may_return(name, confirmed, grace_s) for name in head.holders)
+        if is_held and not self.replicas.needs_other_domain(head):
             return
         is_remainder_lost = self.replicas.find_remainder(lineage, head) != head.remainder_digest
         if holders := self.gather_holders(lineage, head):
@@ -205,11 +206,13 @@ class Repairer:
     def _repair_earlier_version(self, lineage: int, version: PublicSubject) -> None:
         confirmed = self.replicas.find_reporters(lineage, version)
         grace_s = self._get_grace_s(_GRACE_S, is_merge_input=False)
-        if sum(self._may_return(name, confirmed, grace_s) for name in version.holders) >= 2:
+        is_held = sum(self._may_return(name, confirmed, grace_s) for name in version.holders) >= 2
+        if is_held and not self.replicas.needs_other_domain(version):
             return
         intact = [name for name in version.holders if self._may_return(name, confirmed, math.inf)]
         # Both copies still exist, and most pauses end before a holder's versions could all be copied.
-        absence_s = max(map(self._fleet.get_absence_s, intact)) if len(intact) >= 2 else math.inf
+        is_paused = len(intact) >= 2 and not is_held
+        absence_s = max(map(self._fleet.get_absence_s, intact)) if is_paused else math.inf
         max_count = absence_s / _PACING_PERIOD_S
         if holders := self.gather_holders(lineage, version, max_request_count=max_count, is_background=True):
             # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
@@ -246,7 +249,8 @@ class Repairer:
         record, pin = pending.record, get_pending_pin(pending)
         confirmed = self._context.holdings.get_reports(pin)
         grace_s = self._get_grace_s(_GRACE_S, is_merge_input=True)
-        if all(self._may_return(name, confirmed, grace_s) for name in pending.holders):
+        is_held = all(self._may_return(name, confirmed, grace_s) for name in pending.holders)
+        if is_held and not self.replicas.needs_other_domain(pending):
             return
         eligible = [name for name in confirmed if name != record.clinic and self.replicas.is_eligible(name)]
         # The author is the last source, because its uplink may be slow.
@@ -272,10 +276,11 @@ class Repairer:
         max_request_count: float = math.inf,
         is_background: bool = False,
     ) -> tuple[str, ...] | None:
-        if len(holders) >= 2:
+        chosen = self._fleet.domains.choose_holders(holders, pins[0].clinic)
+        if len(chosen) >= 2:
             if self._requests.pop(pins[0], None):
                 self._completed_at = self._fleet.now
-            return tuple(holders[:2])
+            return chosen
         request = self._requests.get(pins[0], _Request())
         next_at, request_count, backoff_count, was_background, sent_at = request
         if was_background and not is_background:
@@ -291,13 +296,16 @@ class Repairer:
                 return None
             self._request_counts[source] += 1
             # A rotating choice spreads the repairs of one failure, and avoids a target that keeps failing.
-            names = self._context.placement.choose_peers(8, {source, pins[0].clinic, *holders})
+            excluded, placement = {source, pins[0].clinic, *holders}, self._context.placement
+            neighbours = self._fleet.domains.list_neighbours(holders)
+            names = placement.choose_peers(8, excluded | neighbours) or placement.choose_peers(8, excluded)
             best_mbps = max((self._fleet.members[name].bandwidth_mbps for name in names), default=0.0)
             fast_count = sum(self._fleet.members[name].bandwidth_mbps >= best_mbps for name in names)
             names.sort(key=lambda name: -self._fleet.members[name].bandwidth_mbps)
             offset = (len(self._requests) + request_count) % max(fast_count, 1)
-            if candidates := self._fleet.list_peers(names[offset:] + names[:offset])[:4]:
-                message = Replicate(pins, candidates, 2 - len(holders), is_background)
+            names = self._fleet.domains.spread_names(names[offset:] + names[:offset])
+            if candidates := self._fleet.list_peers(names)[:4]:
+                message = Replicate(pins, candidates, 2 - len(chosen), is_background)
                 self._context.outbox.send_message(source, message)
                 next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
                 backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)

@@ -52,6 +52,8 @@ class ReplicaIndex:
         # Those with a record, other than a save, since the deficits were last listed.
         self._changed_experts: set[int | None] = set()
         self._needs_scan = True
+        # Whether any subject may have all its holders in one declared domain.
+        self._has_shared_domain = False
         context.outbox.on_record = self._handle_record
 
     def list_deficits(self) -> list[Deficit]:
@@ -59,6 +61,8 @@ class ReplicaIndex:
         holdings = self._context.holdings
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
         self.return_count += any(map(self.is_eligible, unchecked))
+        # The first clinic of another domain makes a deficit of holders that share one.
+        self._needs_scan |= self._has_shared_domain and bool(unchecked)
         experts, self._changed_experts = self._changed_experts, set()
         changed = {lineage for lineage, chain in self._state.lineages.items() if chain.expert in experts}
         if (
@@ -188,14 +192,20 @@ class ReplicaIndex:
             released = state.releases.versions.get(expert, {}).values()
             yield from ((expert, version) for version in released if version.number or not is_seeded)
 
+    def needs_other_domain(self, subject: Subject) -> bool:
+        author = subject.record.clinic if isinstance(subject, Pending) else ""
+        return self._fleet.domains.needs_other_domain(subject.holders, author)
+
     def _handle_record(self, record: records.Record) -> None:
+        if self._fleet.domains.is_one_domain(holders := getattr(record, "holders", ())):
+            self._has_shared_domain = True
+            self._needs_scan |= self._fleet.domains.needs_other_domain(holders)
         if type(record) is records.ContributionSaved:
             # Its holders are live, but one may be leaving.
             for name in record.holders:
                 self._holders.add(name)
                 self._needs_scan = self._needs_scan or not self.is_eligible(name)
             return
-        holders = getattr(record, "holders", ())
         self._holders.update(holders)
         self._changed_experts.add(getattr(record, "expert", None))
         # A move may name a holder that is silent.
@@ -209,10 +219,12 @@ class ReplicaIndex:
         trusted = set(filter(self.is_eligible, self._fleet.members.keys() - unchecked))
         # By digest, because a release or a deferred remainder copies the holders of a head.
         deficient_digests = {digest for item in self._deficits for digest in list_digests(item.subject)}
-        self._holders = set()
+        self._holders, self._has_shared_domain = set(), False
         for lineage, subject in self._iterate_subjects():
             self._holders.update(subject.holders)
             is_trusted = subject.holders and trusted.issuperset(subject.holders)
+            if self._fleet.domains.is_one_domain(subject.holders):
+                self._has_shared_domain, is_trusted = True, False
             if is_trusted and (not deficient_digests or deficient_digests.isdisjoint(list_digests(subject))):
                 continue
             if deficit := self._find_deficit(lineage, subject):
@@ -224,7 +236,10 @@ class ReplicaIndex:
 
     def _find_deficit(self, lineage: int, subject: Subject) -> Deficit | None:
         eligible = set(filter(self.is_eligible, subject.holders))
-        if len(eligible) >= 2 and len(eligible.intersection(self.find_reporters(lineage, subject))) >= 2:
+        is_held = (
+            len(eligible) >= 2 and len(eligible.intersection(self.find_reporters(lineage, subject))) >= 2
+        )
+        if is_held and not self.needs_other_domain(subject):
             return None
         is_lost = self.is_lost(lineage, subject)
         has_report = bool(self.find_reporters(lineage, subject))

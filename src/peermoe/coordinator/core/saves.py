@@ -114,7 +114,9 @@ class SaveTracker:
 
     def _save_contribution(self, reports: Reports, message: Declare) -> None:
         pin, declaration = reports.pin, message.declaration
-        holders = tuple(self._holdings.list_contribution_holders(pin)[:2])
+        holders = self._context.fleet.domains.choose_holders(
+            self._holdings.list_contribution_holders(pin), pin.clinic
+        )
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
@@ -142,12 +144,15 @@ class SaveTracker:
     def _send_holders(self, pin: Pin, message: Declare) -> None:
         fleet, placement = self._context.fleet, self._context.placement
         # A peer that already holds the blob streams it on, so the author need not upload it again.
-        holding = fleet.list_peers(self._context.holdings.list_contribution_holders(pin))
+        holding = self._context.holdings.list_contribution_holders(pin)
         ranked = placement.rank_holders(pin.clinic, self._state.get_lineage(pin.clinic, pin.expert))
-        others = placement.choose_peers(2, {pin.clinic, *(peer.name for peer in ranked)})
-        candidates = dict.fromkeys([*holding[:1], *ranked, *fleet.list_peers(others)])
+        names = [peer.name for peer in ranked]
+        others = placement.choose_further_peers(2, names, [pin.clinic])
+        candidates = fleet.list_peers(
+            fleet.domains.spread_names(dict.fromkeys([*holding[:1], *names, *others]))
+        )
         self._context.outbox.send_message(
-            pin.clinic, Holders(message.declaration, list(candidates), message.number)
+            pin.clinic, Holders(message.declaration, candidates, message.number)
         )
 
     def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:

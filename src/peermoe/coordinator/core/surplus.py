@@ -60,7 +60,8 @@ class SurplusCollector:
             if sum(digest in remainder.list_digests() for remainder in index.by_id.values()) > 1:
                 continue
             stored_bytes = self._count_remainder_bytes(excluded_digest=digest)
-            holders = tuple(sorted(sorted(confirmed), key=stored_bytes.__getitem__)[:2])
+            ranked = sorted(sorted(confirmed), key=stored_bytes.__getitem__)
+            holders = tuple(self._context.fleet.domains.spread_names(ranked)[:2])
             if set(holders) != set(tail.holders):
                 self._repairer.record_holders(expert, tail, holders, False)
 
@@ -118,5 +119,6 @@ class SurplusCollector:
         if len(subject.holders) > 2 and all(
             fleet.now - fleet.members[name].absent_since >= _STABLE_S for name in subject.holders
         ):
-            self._repairer.record_holders(lineage, subject, subject.holders[:2], False)
-        return True
+            holders = tuple(fleet.domains.spread_names(subject.holders)[:2])
+            self._repairer.record_holders(lineage, subject, holders, False)
+        return not replicas.needs_other_domain(subject)

@@ -310,6 +310,7 @@ class CoreView:
             state=state,
             absent_s=None if self._fleet.is_live(name) else round(self._fleet.get_absence_s(name), 1),
             inbound=bool(member and member.peer),
+            domain=self._fleet.domains.declared.get(name),
             uplink_mbps=member.uplink_mbps if member else None,
             downlink_mbps=member.downlink_mbps if member else None,
             held_blob_count=len(self._context.holdings.pins_by_clinic.get(name, ())),

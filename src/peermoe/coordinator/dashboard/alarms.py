@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from peermoe.ledger.recovery import count_majority
 from peermoe.protocol.control import Health
-from peermoe.protocol.reports import Status
+from peermoe.protocol.reports import ClinicView, Status
 
 _HOLDER_COUNT = 2
 _MAX_LISTED_COUNT = 10
@@ -82,6 +82,31 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
     if status.version_mismatch:
         warnings.append(f"Nodes are refused because of a {status.version_mismatch}.")
+    return warnings
+
+
+def list_domain_warnings(
+    clinics: Collection[ClinicView], hosts: Mapping[str, str], witness_count: int
+) -> list[str]:
+    """Name the declared failure domains whose loss would be worse than that of one clinic."""
+    domains = {clinic.name: clinic.domain for clinic in clinics if clinic.domain}
+    holders = Counter(clinic.domain for clinic in clinics if clinic.inbound and clinic.state == "live")
+    witnesses, warnings = Counter(map(domains.get, hosts.values())), []
+    for domain in sorted(set(domains.values())):
+        remaining_count = witness_count - witnesses[domain]
+        if holders[domain] > 1 and holders[domain] == holders.total():
+            consequence = "destroy saved work, because no live inbound clinic is in another"
+        elif witnesses[domain] > 1 and remaining_count < count_majority(witness_count):
+            consequence = (
+                f"stop the ledger, because it hosts {witnesses[domain]} of {witness_count} witnesses"
+            )
+        elif witnesses[domain] > 1 and remaining_count == count_majority(witness_count):
+            consequence = (
+                f"prevent a takeover, because it hosts {witnesses[domain]} of {witness_count} witnesses"
+            )
+        else:
+            continue
+        warnings.append(f"The loss of the domain {domain} would {consequence}.")
     return warnings
 
 

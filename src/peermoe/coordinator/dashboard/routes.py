@@ -10,6 +10,7 @@ from aiohttp import web
 from peermoe.coordinator.dashboard.alarms import (
     describe_alarm,
     describe_witnesses,
+    list_domain_warnings,
     list_input_warnings,
     list_warnings,
 )
@@ -83,6 +84,7 @@ class Dashboard:
             status, absent, hosts, monitor.is_committing(), filter(None, live_reports)
         )
         fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(reports)
+        fleet.warnings += list_domain_warnings(fleet.clinics, hosts, status.witness_count)
 
     async def _build_overview(self) -> Overview:
         monitor, history = self._monitor, self._history

@@ -24,6 +24,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     inbound: bool
     # The name of the witness that this clinic hosts.
     witness: str | None = None
+    domain: str | None = None
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

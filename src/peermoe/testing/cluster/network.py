@@ -10,6 +10,7 @@ import msgspec
 from peermoe.columns import Column
 from peermoe.config import Credentials
 from peermoe.data.exports import list_exports
+from peermoe.data.links import spread_domains
 from peermoe.data.proposal import declare_columns, find_text_column, sample_columns
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, create_authority
 from peermoe.enrolment.founding import write_api_token
@@ -115,6 +116,7 @@ def create_network(files: NetworkFiles, settings: ModelSettings, options: Cluste
     }
     write_genesis(files.genesis_file, create_genesis(f"local-{secrets.token_hex(4)}", settings, witnesses))
     hosts = sorted(options.clinics, key=lambda clinic: (-clinic.link.downlink_mbps, -clinic.link.uplink_mbps))
+    hosts = spread_domains(hosts, lambda clinic: clinic.link.domain)
     witness_hosts = {clinic.name: name for clinic, name in zip(hosts, witnesses, strict=False)}
     return StoredNetwork(settings=settings, witness_hosts=witness_hosts)
 

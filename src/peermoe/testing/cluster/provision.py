@@ -84,6 +84,7 @@ class _NodeWriter:
             model_factory=self._stored.settings.factory,
             vocabulary=self._vocabulary,
             disk_limit_mb=self._options.disk_limit_mb,
+            domain=clinic.link.domain,
             witness=self._files.get_credentials(witness) if witness else None,
         )
         return self._write_node(clinic.name, CLINIC_ROLE, config)
@@ -141,6 +142,7 @@ class _NodeWriter:
             log_file=str(self._options.state_directory / "logs" / f"{name}.log"),
             inbound=config.listen_address is not None,
             witness=self._stored.witness_hosts.get(name),
+            domain=config.domain if isinstance(config, ClinicConfig) else None,
         )
 
 
@@ -180,9 +182,8 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     if options.rounds.matching is not None:
         create_matcher(options.rounds.matching, spec)
     check_clinics(options, spec)
-    faults = resolve_targets(
-        options.faults, [clinic.name for clinic in options.clinics], settings.seed, options.standby_names
-    )
+    domains = {clinic.name: clinic.link.domain for clinic in options.clinics}
+    faults = resolve_targets(options.faults, list(domains), settings.seed, options.standby_names, domains)
     if (port := options.coordinator_api_port) and not addresses.is_port_free(port):
         raise InputError(f"cannot listen on --api-port {port}: the port is in use or not permitted")
 

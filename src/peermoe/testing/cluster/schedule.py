@@ -3,7 +3,7 @@
 import heapq
 import math
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Final, Literal
 
@@ -17,6 +17,7 @@ PAUSE_RANGE_S: Final = (5.0, 60.0)
 # Whichever coordinator is active when the fault begins.
 ACTIVE_SERVER: Final = "server"
 _RANDOM_PREFIX: Final = "random:"
+_DOMAIN_PREFIX: Final = "domain:"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0)]
 
@@ -46,14 +47,25 @@ def load_faults(path: Path) -> list[Fault]:
 
 
 def _select_nodes(
-    target: str, clinic_names: Sequence[str], standby_names: Sequence[str], generator: random.Random
+    target: str,
+    clinic_names: Sequence[str],
+    standby_names: Sequence[str],
+    domains: Mapping[str, str | None],
+    generator: random.Random,
 ) -> list[str]:
     if target == ACTIVE_SERVER:
         return [ACTIVE_SERVER if standby_names else COORDINATOR_NAME]
     if target in (COORDINATOR_NAME, *standby_names, *clinic_names):
         return [target]
+    if target.startswith(_DOMAIN_PREFIX):
+        domain = target.removeprefix(_DOMAIN_PREFIX).casefold()
+        if not (names := [name for name in clinic_names if domains.get(name) == domain]):
+            raise InputError(f"invalid fault target {target!r}; no clinic has that domain in links.csv")
+        return names
     if not target.startswith(_RANDOM_PREFIX):
-        raise InputError(f"unknown fault target {target!r}; expected a node's name, server or random:0.05")
+        raise InputError(
+            f"unknown fault target {target!r}; expected a node's name, server, domain:NAME or random:0.05"
+        )
     try:
         fraction = float(target.removeprefix(_RANDOM_PREFIX))
     except ValueError:
@@ -64,14 +76,18 @@ def _select_nodes(
 
 
 def resolve_targets(
-    faults: Sequence[Fault], clinic_names: Sequence[str], seed: int, standby_names: Sequence[str] = ()
+    faults: Sequence[Fault],
+    clinic_names: Sequence[str],
+    seed: int,
+    standby_names: Sequence[str] = (),
+    domains: Mapping[str, str | None] | None = None,
 ) -> list[Fault]:
     """Return one fault per affected node, with that node's name or ACTIVE_SERVER as its target."""
     generator = random.Random(f"faults/{seed}")
     return [
         msgspec.structs.replace(fault, target=name)
         for fault in faults
-        for name in _select_nodes(fault.target, clinic_names, standby_names, generator)
+        for name in _select_nodes(fault.target, clinic_names, standby_names, domains or {}, generator)
     ]
 
 

@@ -1,0 +1,83 @@
+"""With declared failure domains, the loss of a whole one destroys nothing that was saved."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermoe.data.links import Link
+from peermoe.enrolment.genesis import ModelSettings
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
+from tests.support.sweeps import mark_exhaustive
+
+DOMAINS = ("north", "south", "west")
+# Without domains, the fastest clinics would hold everything.
+LINKS = 4 * [Link(1000, 1000, True)] + 6 * [Link(100, 100, True)] + 2 * [Link(20, 100, False)]
+OPTIONS = {"expert_count": 4, "used_expert_count": 2, "experts_per_round": 2, "row_count": 128}
+# A large contribution has two copies, and a small one three.
+SETTINGS = {
+    "small": ModelSettings(model="synthetic", expert_bytes=1 << 18, options=OPTIONS),
+    "large": ModelSettings(model="synthetic", expert_bytes=300_000, encoding="float32", options=OPTIONS),
+}
+
+
+def get_view(network):
+    return find_active(network).service.get_core().view
+
+
+def declare_domains(network):
+    """Put the witnesses into all domains, and the other fast clinics into the first."""
+    hosts = [name for name, node in network.clinics.items() if node.config.witness]
+    others = [name for name in network.clinics if name not in hosts]
+    domains = {name: DOMAINS[index % 3] for index, name in enumerate(hosts)}
+    domains |= {name: DOMAINS[max(index - 2, 0) % 3] for index, name in enumerate(others)}
+    for name, node in network.clinics.items():
+        node.config = replace(node.config, domain=domains[name])
+        node.start_process(node.stop_process())
+        network.advance_time(5)
+    return domains
+
+
+def wait_for_repair(network):
+    for _ in range(60):
+        network.advance_time(10)
+        if not get_view(network).list_under_replicated():
+            return
+    raise AssertionError(get_view(network).list_under_replicated())
+
+
+@pytest.mark.parametrize(
+    ("size", "seed"),
+    mark_exhaustive(
+        [(size, seed) for size in SETTINGS for seed in range(3)], excluding=[("small", 0), ("large", 1)]
+    ),
+)
+def test_holders_span_domains_before_and_after_the_loss_of_one(size, seed):
+    def check_holders():
+        """Runs between any two events of a round."""
+        for _, subject in get_view(network)._replicas._iterate_subjects():
+            assert len({domains[name] for name in subject.holders}) > 1, subject
+
+    def destroy_domain():
+        if any(chain.pending for chain in get_view(network).state.lineages.values()):
+            for node in destroyed:
+                node.stop_process()
+            network.inject_faults = check_holders
+
+    with open_network(seed, len(LINKS), links=LINKS, settings=SETTINGS[size]) as network:
+        domains = declare_domains(network)
+        wait_for_repair(network)
+        check_holders()
+        network.inject_faults = check_holders
+        assert [network.run_round().inclusion for _ in range(2)] == [1, 1]
+
+        destroyed = [node for name, node in network.clinics.items() if domains[name] == DOMAINS[seed]]
+        network.inject_faults = destroy_domain
+        network.run_round()
+        assert not any(node.is_running for node in destroyed)
+        wait_for_repair(network)
+        saved_ids = {key for chain in get_view(network).state.lineages.values() for key in chain.pending}
+        assert network.run_round().inclusion == 1
+        assert not any(
+            saved_ids & chain.pending.keys() for chain in get_view(network).state.lineages.values()
+        )
+        assert get_view(network).list_lost() == []
