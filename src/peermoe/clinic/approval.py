@@ -315,7 +315,7 @@ class ApprovedChannel:
             await self._bounds.record_approval(adoption.promotion.version).wait()
             with self.guard_switch(adoption.promotion, manifest):
                 self.served, self.served_manifest = bundle._replace(promotion=adoption.promotion), manifest
-            self._is_damaged = False
+            self._training.scorer.approved, self._is_damaged = self.served, False
             logger.info("the channel `approved` serves %s", adoption.promotion)
             self._report_version()
             self._changed.notify_waiters()

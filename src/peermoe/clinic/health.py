@@ -55,6 +55,7 @@ class HealthReporter:
             exported_at=None if snapshot.modified_at is None else max(int(snapshot.modified_at), 0),
             export_problem=snapshot.problem if is_training else None,
             is_training=is_training,
+            has_test_notes=bool(snapshot.test and snapshot.test.texts),
         )
         self.send_health()
 

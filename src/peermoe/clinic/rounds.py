@@ -197,6 +197,7 @@ class RoundDriver:
             round_number - (self._latest.current_round or round_number),
             exchange.peak_slot_count,
             report.match_report,
+            report.comparison,
         )
         self._reported_upload_bytes, model.refresh_bytes, exchange.peak_slot_count = upload_bytes, 0, 0
         self._context.link.send_message(finished, 0.0)

@@ -8,8 +8,6 @@ from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, 
 from functools import partial
 from typing import TypeVar
 
-import numpy as np
-
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
@@ -17,6 +15,7 @@ from peermoe.clinic.core.round import Report, Selection
 from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
 from peermoe.clinic.personal_parts import Fit, PersonalParts
+from peermoe.clinic.scoring import Scorer
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
@@ -43,7 +42,6 @@ T = TypeVar("T")
 # Merges wait for their last author, so a round's experts are trained ahead of this clinic's merges. A thread
 # cannot lower its niceness again, so the trainer has one thread for each priority, and uses one at a time.
 _URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 10
-_EVALUATION_BATCH = 1024
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
 
@@ -69,6 +67,7 @@ class Training:
         self._model = model
         self.adopted: LoadedNotes | None = None
         self.reporter = health
+        self.scorer = Scorer()
         self._checked_shared: Tensors | None = None
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
@@ -280,8 +279,9 @@ class Training:
                 report = create_signature_report(
                     signatures, closing.signature_request, self._context.genesis.model
                 )
-            accuracy = self._evaluate_accuracy(bundle, is_superseded) if bundle else None
-            return Report(accuracy, report)
+            notes = self.adopted and self.adopted.test
+            scores = self.scorer.score_bundle(bundle, notes, is_superseded) if bundle and notes else Report()
+            return Report(scores.accuracy, report, scores.comparison)
 
         try:
             return await self.run_trainer(compute_report)
@@ -338,15 +338,3 @@ class Training:
             raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
         base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)
         return Declaration(int(update.expert), base.version, base.digest, compute_digest(data), count), data
-
-    def _evaluate_accuracy(self, bundle: Bundle, is_superseded: threading.Event) -> float | None:
-        notes, correct_count = self.adopted and self.adopted.test, 0
-        if not notes or not notes.texts:
-            return None
-        for start in range(0, len(notes.texts), _EVALUATION_BATCH):
-            if is_superseded.is_set():
-                return None
-            rows = slice(start, start + _EVALUATION_BATCH)
-            predictions = bundle.predict_notes(notes.texts[rows])[1]
-            correct_count += int((predictions.label_indices == np.asarray(notes.label_indices[rows])).sum())
-        return correct_count / len(notes.texts)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from peermoe.coordinator.archive import NumberedRecords
 from peermoe.coordinator.service import CoordinatorService
@@ -32,6 +32,11 @@ class Monitor:
             )
         return self._server_bytes
 
+    def is_active(self) -> bool:
+        with contextlib.suppress(RefusalError):
+            return bool(self._service.get_core())
+        return False
+
     def is_round_unserved(self) -> bool:
         return self._service.progress.phase in ("saving", "merging", "serving")
 
@@ -43,6 +48,12 @@ class Monitor:
 
     def count_lineage_users(self) -> dict[int, int]:
         return self._service.get_core().view.count_lineage_users()
+
+    def map_used_experts(self) -> dict[str, Set[int]]:
+        return self._service.get_core().view.map_used_experts()
+
+    def map_absences(self) -> dict[str, float]:
+        return self._service.get_core().view.map_absences()
 
     async def read_records(self, after_sequence: int) -> NumberedRecords:
         return await self._service.archive.read_records(after_sequence, _PAGE_BYTES)
@@ -77,8 +88,10 @@ class Monitor:
         # A commit that takes longer than this is reported as an outage.
         return now - (self._service.commit_started_at or now) <= STALL_S
 
-    def build_clinic(self, name: str) -> tuple[ClinicView, list[CohortView]]:
-        clinic, cohorts = self._service.get_core().view.describe_member(name)
+    def build_clinic(
+        self, name: str, remembered_experts: Iterable[int]
+    ) -> tuple[ClinicView, list[CohortView]]:
+        clinic, cohorts = self._service.get_core().view.describe_member(name, remembered_experts)
         self._add_version_mismatches([clinic])
         return clinic, cohorts
 

@@ -14,6 +14,8 @@ from peermoe.storage.json_files import read_json_file
 MAX_STALENESS: Final = 8
 # Starts a genesis record's entry for a witness whose key is made on site and enrolled later.
 PLACEHOLDER_PREFIX: Final = "placeholder-"
+# Starts the name of a daily checkpoint.
+DAILY_PREFIX: Final = "daily-"
 
 
 class _VersionDigests(Protocol):
@@ -285,6 +287,8 @@ class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_
     norm_history: NormHistory | None = None
     # True if every copy of the parent was destroyed. Unlike a rollback, it withdraws no base or contribution.
     replaces_lost_head: bool = False
+    # Set by a rollback to a round, since 0.3.0.
+    target_round: int | None = None
 
 
 class RetentionChanged(_Record, frozen=True, kw_only=True, tag="retention_changed"):
@@ -363,6 +367,8 @@ class ReleasePromoted(_Record, frozen=True, kw_only=True, tag="release_promoted"
 
     name: str
     clinics: tuple[str, ...]
+    # Those of `clinics` that the operator did not name, and that keep their models.
+    renumbered_clinics: tuple[str, ...] = ()
 
 
 class PromotionAdopted(_Record, frozen=True, kw_only=True, tag="promotion_adopted"):

@@ -21,6 +21,7 @@ from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
 from peermoe.model.masking import Envelope, PublicKey, SumTerms
 from peermoe.model.protocol import ModelSpec
+from peermoe.protocol.reports import ChannelComparison
 from peermoe.transport.endpoint import Peer
 
 MAX_RECEIPT_DELAY_S = 2.5
@@ -154,6 +155,8 @@ class Health(_Message, frozen=True):
     input_digests: tuple[ShortText, ShortText] = ("", "")
     # A little-endian bit mask of the experts in its usage, once it knows them. `Intent` reports changes.
     used_experts: Annotated[bytes, Meta(max_length=1 << 16)] | None = None
+    # None until the exports are read.
+    has_test_notes: bool | None = None
 
 
 class Problem(_Message, frozen=True):
@@ -245,6 +248,7 @@ class Finished(_Message, frozen=True):
     max_staleness: Count
     peak_upload_slots: Count
     match_report: MatchReport
+    comparison: ChannelComparison | None = None
 
 
 class Prefetched(_Message, frozen=True):

@@ -1,6 +1,18 @@
 """What the coordinator's HTTP API reports about rounds and the fleet."""
 
+from typing import Annotated
+
 import msgspec
+
+_Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
+class ChannelComparison(msgspec.Struct, frozen=True, array_like=True):
+    """Rates on a clinic's test notes: first of the release that it serves, then of the newest model."""
+
+    release: Annotated[str, msgspec.Meta(max_length=200)]
+    accuracies: tuple[_Rate, _Rate]
+    under_triage_rates: tuple[_Rate, _Rate] | None
 
 
 class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
@@ -19,6 +31,7 @@ class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
     # round's opening. Between back-to-back rounds that can be an earlier one.
     current_s: float | None = None
     accuracy: float | None = None
+    comparison: ChannelComparison | None = None
     # Bytes sent to peers, and bytes of background refresh received, since its previous report.
     upload_bytes: int = 0
     refresh_bytes: int = 0

@@ -15,9 +15,25 @@ from peermoe.coordinator.dashboard.overview import summarise_round
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.protocol import reports
+from peermoe.protocol.control import Health
 from tests.support.commands import send_request
 
 MARKUP = '"><img src=x id=injected>'
+# Returns the RGB values of a badge's background and text. A canvas blends the translucent background.
+BADGE_COLOURS_SCRIPT = """([name, selector]) => {
+  const [parent, badge] = [document.querySelector(selector), document.createElement("span")];
+  parent.append(Object.assign(badge, { className: `badge ${name}` }));
+  const [context, style] = [new OffscreenCanvas(1, 1).getContext("2d"), getComputedStyle(badge)];
+  return [getComputedStyle(parent).backgroundColor, style.backgroundColor, style.color].map((colour) => {
+    Object.assign(context, { fillStyle: colour }).fillRect(0, 0, 1, 1);
+    return [...context.getImageData(0, 0, 1, 1).data].slice(0, 3);
+  }).slice(1);
+}"""
+
+
+def compute_luminance(rgb):
+    linear = [value / 3294.6 if value < 11 else ((value / 255 + 0.055) / 1.055) ** 2.4 for value in rgb]
+    return 0.2126 * linear[0] + 0.7152 * linear[1] + 0.0722 * linear[2]
 
 
 def create_result(round_number, clinic_count):
@@ -29,6 +45,9 @@ def create_result(round_number, clinic_count):
     }
     clinics["paused"] = reports.ClinicResult(contribution_count=2)
     lineages = [reports.LineageResult(expert=3, lineage=3, deferral=MARKUP, clipped={"paused:3:1": 0.25})]
+    for index, result in enumerate(clinics.values()):
+        rates = (0.2, 0.4) if index == 900 else (0.2, 0.2)
+        result.comparison = reports.ChannelComparison("v1", (0.9 if index == 700 else 0.7, 0.75), rates)
     return reports.RoundResult(
         round=round_number, opened_at=0, duration_s=9, training=True, clinics=clinics, lineages=lineages
     )
@@ -75,13 +94,15 @@ def large_fleet_url(tmp_path, clinics):
         list_health=lambda: dict.fromkeys(clinic.name for clinic in clinics),
         list_absent_witnesses=list,
         count_lineage_users=dict,
+        map_absences=dict,
+        map_used_experts=dict,
         poll_witnesses=lambda: None,
         notify_standbys=lambda: None,
         has_taken_over=lambda: False,
         is_committing=lambda: False,
         build_status=lambda: status,
         build_fleet=build_fleet,
-        build_clinic=lambda name: (create_clinic(name), []),
+        build_clinic=lambda name, _: (create_clinic(name), []),
     )
     application = web.Application()
     application.add_routes(
@@ -121,6 +142,53 @@ def test_mean_accuracy_after_a_rollback_omits_earlier_measurements():
     history.rollback_round = 1
     history.add_round(create_result(2, 3), first.clinics)
     assert (history.rounds[-1].accuracy, history.rounds[-1].accuracy_clinic_count) == (0.75, 3)
+
+
+def test_clinic_without_test_notes_leaves_the_mean_accuracy():
+    history, first = History(), create_result(1, 4)
+    first.clinics["clinic-3"].accuracy = 0.35
+    history.add_round(first, first.clinics)
+    history.set_health("clinic-3", Health("", has_test_notes=False))
+    history.add_round(create_result(2, 3), first.clinics)
+    assert (history.rounds[-1].accuracy, history.rounds[-1].accuracy_clinic_count) == (0.75, 3)
+
+
+def test_clinics_with_a_worse_newest_model_or_another_release_are_listed_first(
+    large_fleet_url, clinics, page
+):
+    for clinic in clinics[:-1]:
+        clinic.promoted_release = clinic.served_release = "v1"
+    clinics[999].promoted_release = "v2"
+    page.goto(large_fleet_url)
+    expect(page.locator("#release-counts")).to_have_text(
+        "1,199 on v1; 1 not on their promoted release; the newest model is worse at 2"
+    )
+    assert page.locator("#release-rows tr").all_text_contents()[:4] == [
+        "clinic-999v1; not yet v270% \u2192 75%20% \u2192 20%",
+        "clinic-700v190% \u2192 75% worse20% \u2192 20%",
+        "clinic-900v170% \u2192 75%20% \u2192 40% worse",
+        "clinic-0v170% \u2192 75%20% \u2192 20%",
+    ]
+    assert len(send_request(large_fleet_url, None, "GET", "/v1/overview").body) < 52_000
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_badges_have_a_contrast_of_at_least_4_5(large_fleet_url, page, scheme):
+    page.emulate_media(color_scheme=scheme)
+    page.goto(large_fleet_url)
+    for name in ("", "live", "unresponsive", "disconnected", "never_connected", "bad_export", "leaving"):
+        for parent in ("body", ".card"):
+            darker, lighter = sorted(
+                map(compute_luminance, page.evaluate(BADGE_COLOURS_SCRIPT, [name, parent]))
+            )
+            assert (lighter + 0.05) / (darker + 0.05) >= 4.5, name
+
+
+def test_search_for_an_unknown_clinic_says_so(large_fleet_url, page):
+    page.goto(large_fleet_url)
+    page.fill("#find-name", "nowhere")
+    page.keyboard.press("Enter")
+    expect(page.locator("#find-result")).to_have_text("No clinic has this name.")
 
 
 def test_overview_of_1200_clinics_and_64_rounds_is_small(large_fleet_url):

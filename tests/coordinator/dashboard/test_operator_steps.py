@@ -1,6 +1,7 @@
 """What an operator sees in a browser, on a network set up as deployed."""
 
 import re
+import shutil
 import signal
 from contextlib import contextmanager
 
@@ -90,9 +91,26 @@ def test_page_is_public_and_its_data_needs_a_token(network, page):
     expect(page.locator("#alert")).to_be_hidden()
 
 
+def test_sign_out_forgets_the_token(dashboard):
+    dashboard.click("#sign-out")
+    expect(dashboard.locator("#login")).to_be_visible()
+    assert dashboard.evaluate("sessionStorage.length") == 0
+
+
+def test_revoked_token_closes_a_clinic_s_details(network, page):
+    token = network.run_command(
+        COORDINATOR, "token", "create", "visitor", "--scope", "monitor"
+    ).stdout.strip()
+    page.goto(f"{network.url}/#token={token}")
+    page.click(f"#clinics [value={network.clinic}]")
+    expect(page.locator("#details-facts")).to_contain_text("live")
+    network.run_command(COORDINATOR, "token", "revoke", "visitor")
+    expect(page.locator("#details")).to_be_hidden()
+
+
 def test_keyboard_reaches_a_clinic_s_details_on_a_narrow_screen(network, dashboard):
     dashboard.set_viewport_size({"width": 390, "height": 800})
-    for key in ("Tab", "Tab", *["ArrowRight"] * 5, "Enter"):
+    for key in ("Tab", "Tab", "Tab", *["ArrowRight"] * 5, "Enter"):
         dashboard.keyboard.press(key)
     expect(dashboard.locator("#details-name")).to_have_text(network.clinic)
     facts = (
@@ -145,6 +163,18 @@ def test_alarm_says_that_nothing_trains_without_any_export(network, dashboard, p
     expect(dashboard.locator("#flagged")).to_have_text("None.")
 
 
+def test_alarm_says_that_every_export_is_broken(network, dashboard):
+    contents = {path: path.read_bytes() for path in (network.directory / "data").glob("*/train.csv")}
+    try:
+        for path in contents:
+            path.write_text("other,columns\n1,2\n")
+        expect(dashboard.locator("#alert")).to_contain_text("unreadable export")
+    finally:
+        for path, content in contents.items():
+            path.write_bytes(content)
+    expect(dashboard.locator("#flagged")).to_have_text("None.")
+
+
 def test_disk_fault_of_the_coordinator_is_shown_until_it_ends(network, dashboard):
     with fail_writes(network.processes[COORDINATOR].pid):
         expect(dashboard.locator("#banners")).to_contain_text("disk fault")
@@ -171,6 +201,56 @@ def test_pause_release_and_rollback_are_shown_and_outdate_the_accuracy(network, 
     expect(tiles).not_to_contain_text("outdated")
 
 
+def test_events_name_each_action_with_its_target_and_time(network, dashboard):
+    events, other_name = dashboard.locator("#events li"), network.clinic_names[0]
+    network.run_command(COORDINATOR, "release", "pilot")
+    network.run_command(COORDINATOR, "promote", "pilot", "--clinic", other_name)
+    network.run_command(COORDINATOR, "promote", "pilot", "--clinic", network.clinic)
+    expect(events.first).to_have_text(
+        re.compile(rf"Round \d+, .*\d:\d\d.*: Release pilot promoted to {network.clinic}$")
+    )
+    network.run_command(COORDINATOR, "pause")
+    round_number = network.wait_for_json(
+        COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused"
+    )["round"]
+    for target in (round_number - 1, round_number - 1):
+        network.post_json(COORDINATOR, "/v1/rollbacks", {"round": target})
+    expect(events.filter(has_text=f"Rolled back to round {round_number - 1}")).to_have_count(2)
+    network.run_command(COORDINATOR, "release", "draft")
+    network.run_command(COORDINATOR, "release", "draft", "--delete")
+    expect(events.first).to_contain_text("Release draft deleted")
+    network.run_command(COORDINATOR, "resume")
+
+
+def test_releases_show_who_serves_which_and_a_lost_approval_stays_flagged(network, dashboard):
+    name, row = network.clinic, dashboard.locator(f"#release-rows [data-key={network.clinic}]")
+    network.run_command(COORDINATOR, "release", "first")
+    network.run_command(COORDINATOR, "promote", "first")
+    expect(row).to_have_text(re.compile(rf"{name}first([\d.]+% \u2192 [\d.]+%( worse)?){{2}}$"))
+    network.kill_node(name)
+    # Other notes cannot reproduce the approved fit.
+    shutil.rmtree(network.directory / name / "state")
+    path = network.directory / "data" / name / "train.csv"
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:-20]))
+    network.start_node(name)
+    flagged = dashboard.locator(f"#flagged [data-key={name}]")
+    expect(flagged).to_have_text(re.compile(f"approval lost.*peermoe promote first --clinic {name}"))
+    expect(dashboard.locator("#clinics .approval_lost")).to_have_count(1)
+    last_round = network.wait_for_ready(COORDINATOR)["round"] + 3
+    while (overview := network.wait_for_json(COORDINATOR, "/v1/overview"))["status"]["round"] < last_round:
+        assert name in [clinic["name"] for clinic in overview["flagged_clinics"]]
+        dashboard.wait_for_timeout(200)
+    network.run_command(COORDINATOR, "promote", "first", "--clinic", name)
+    expect(flagged).to_have_count(0)
+    network.kill_node(name)
+    network.run_command(COORDINATOR, "release", "second")
+    network.post_json(COORDINATOR, "/v1/promotions", {"release": "second"})
+    expect(dashboard.locator("#release-counts")).to_contain_text("1 on first; 5 on second; 1 not on their")
+    expect(row).to_contain_text("first; not yet second")
+    network.start_node(name)
+    expect(dashboard.locator("#release-counts")).to_contain_text("6 on second")
+
+
 def test_frozen_witnesses_are_named_between_rounds_and_figures_are_marked_unconfirmed(network, dashboard):
     hosts = network.clinic_names[:3]
     network.run_command(COORDINATOR, "pause")
@@ -192,6 +272,13 @@ def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(n
     # Without a round after the takeover, everything that the standby shows is from before it.
     network.run_command(COORDINATOR, "pause")
     network.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused")
+    # The page loads before the coordinator knows its standby.
+    page.goto(f"{network.proxy_url}/{COORDINATOR}/#token={network.token}")
+    network.kill_node(network.clinic)
+    path = f"/v1/clinics/{network.clinic}"
+    details = network.wait_for_json(
+        COORDINATOR, path, lambda details: (details["clinic"]["absent_s"] or 0) > 7
+    )
     network.start_coordinator(STANDBY)
     overview = network.wait_for_json(
         COORDINATOR, "/v1/overview", lambda overview: overview["other_coordinators"]
@@ -200,7 +287,8 @@ def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(n
     assert (
         "ok    node: running; this coordinator is a standby" in network.run_command(STANDBY, "doctor").stdout
     )
-    page.goto(f"{network.proxy_url}/{COORDINATOR}/#token={network.token}")
+    with page.expect_response("**/v1/overview"):
+        pass
     earlier_round = page.locator("#round-rows tr").nth(2).text_content()
     network.kill_node(COORDINATOR)
     expect(page.locator("#failover")).to_have_text(
@@ -208,6 +296,11 @@ def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(n
     )
     page.locator("#failover a").click()
     expect(page.locator("#banners")).to_contain_text("was a standby, and has taken over")
+    page.locator("#banners button").click()
+    expect(page.locator("#banners")).not_to_contain_text("taken over")
+    continued_details = network.wait_for_json(STANDBY, path)
+    assert continued_details["clinic"]["absent_s"] > details["clinic"]["absent_s"]
+    assert continued_details["cohorts"] == details["cohorts"] != []
     expect(page.locator("#round-rows")).to_contain_text(earlier_round)
     continued = network.wait_for_json(STANDBY, "/v1/overview", lambda overview: overview["experts"])
     assert (continued["rounds"], continued["experts"]) == (overview["rounds"], overview["experts"])
@@ -216,6 +309,7 @@ def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(n
         f"; {count_merged_contributions(network, STANDBY):,} in all"
     )
 
+    network.start_node(network.clinic)
     network.start_coordinator()
     page.goto(f"{network.url}/#token={network.token}")
     expect(page.locator("#failover")).to_contain_text(f"active coordinator's dashboard: {network.proxy_url}")
@@ -225,7 +319,7 @@ def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(n
 
 def test_stopped_clinic_gets_advice_and_stays_in_the_mean_accuracy(network, dashboard):
     network.kill_node(network.clinic)
-    expect(dashboard.locator("#flagged")).to_contain_text("Start `peermoe clinic run`")
+    expect(dashboard.locator("#flagged")).to_contain_text("Start peermoe clinic run")
     expect(dashboard.locator("#tiles")).to_contain_text("mean of 6 clinics; 5 measured")
     dashboard.set_viewport_size({"width": 390, "height": 800})
     assert dashboard.locator("#flagged td").last.bounding_box()["width"] > 300
@@ -233,10 +327,21 @@ def test_stopped_clinic_gets_advice_and_stays_in_the_mean_accuracy(network, dash
 
 
 def test_frozen_coordinator_is_marked_stale(network, dashboard):
+    dashboard.click(f"#clinics [value={network.clinic}]")
     with freeze_nodes(network, [COORDINATOR]):
+        expect(dashboard.locator("#details-problem")).to_contain_text("out of date")
+        expect(dashboard.locator("#details-facts")).to_be_hidden()
         # The request's own timeout would say "offline".
         expect(dashboard.locator("#connection")).to_have_text("stale")
     expect(dashboard.locator("#connection")).to_have_text("connected")
+    expect(dashboard.locator("#details-facts")).to_be_visible()
+
+
+def test_revoked_clinic_gets_an_event_and_its_details_say_so(network, dashboard):
+    dashboard.click(f"#clinics [value={network.clinic}]")
+    network.run_command(COORDINATOR, "revoke", network.clinic)
+    expect(dashboard.locator("#events")).to_contain_text(f"Clinic {network.clinic} revoked")
+    expect(dashboard.locator("#details-problem")).to_contain_text("no clinic is named")
 
 
 def test_alarm_names_the_clinics_of_lost_witnesses_also_after_a_restart(network, dashboard):

@@ -58,6 +58,8 @@ class Member:
     served_promotion: Promotion | None = None
     health: Health | None = None
     last_problem: tuple[int, str] | None = None
+    # Unlike other problems, it lasts until the clinic serves a promotion.
+    lost_approval: str | None = None
 
     @property
     def bandwidth_mbps(self) -> float:
@@ -172,7 +174,9 @@ class Fleet:
         is_counted = code in self.problem_counts or len(self.problem_counts) < 100
         self.problem_counts[code if is_counted else "other"] += 1
         # `health` has the current state of the exports, so that a repair clears it.
-        if code != "bad_export":
+        if code == "approval_lost":
+            member.lost_approval = f"{code}: {message}"
+        elif code != "bad_export":
             member.last_problem = (round_number, f"{code}: {message}")
         if code == "disk_full":
             member.disk_full_until = self.now + _DISK_FULL_BACKOFF_S

@@ -365,7 +365,7 @@ class CoordinatorMachine:
             case control.AdoptPromotion():
                 promotions.adopt_promotion(self._context, name, message)
             case control.ApprovedServed():
-                member.served_promotion = message.promotion
+                member.served_promotion, member.lost_approval = message.promotion, None
             case control.Leave():
                 member.is_leaving = True
                 self._context.holdings.unchecked_clinics.add(name)

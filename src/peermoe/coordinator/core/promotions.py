@@ -40,7 +40,9 @@ def promote_release(
         for clinic in sorted(enrolled.union(index.adoptions).difference(clinics))
         if clinics and (promotion := index.get_promotion(clinic)) and promotion.release == name
     }
-    record = ReleasePromoted(name=name, clinics=tuple(sorted({*clinics, *renumbered})))
+    record = ReleasePromoted(
+        name=name, clinics=tuple(sorted({*clinics, *renumbered})), renumbered_clinics=tuple(renumbered)
+    )
     context.outbox.append_record(record)
     version = context.state.sequence
     for clinic, previous in renumbered.items():

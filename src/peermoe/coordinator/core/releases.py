@@ -11,6 +11,7 @@ from peermoe.coordinator.core.replicas import list_digests
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import (
+    DAILY_PREFIX,
     ReleaseCreated,
     ReleaseDeleted,
     RoundOpened,
@@ -20,7 +21,6 @@ from peermoe.ledger.records import (
 from peermoe.ledger.releases import Release
 from peermoe.ledger.state import LedgerState
 
-_DAILY_PREFIX = "daily-"
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
 # Limited because each ledger snapshot contains every release.
 _MAX_NAMED_COUNT = 100
@@ -45,11 +45,11 @@ def get_release(state: LedgerState, name: str) -> Release:
 def create_release(context: Context, name: str, wall_time: float) -> None:
     """Keep the current heads and cohorts. A repeat is accepted while no head has changed."""
     state = context.state
-    if not _NAME_PATTERN.fullmatch(name) or name.startswith(_DAILY_PREFIX):
+    if not _NAME_PATTERN.fullmatch(name) or name.startswith(DAILY_PREFIX):
         raise RefusalError(
             "bad_request",
             f"the name is {name[:80]!r}; expected up to 64 letters, digits and . _ + -, starting with a "
-            f"letter or digit, and not with {_DAILY_PREFIX!r}",
+            f"letter or digit, and not with {DAILY_PREFIX!r}",
         )
     if existing := state.releases.by_name.get(name):
         heads = {lineage: state.get_head(lineage).digest for lineage in state.lineages}
@@ -154,7 +154,7 @@ def _choose_checkpoint_name(
     The day then gets a further checkpoint, because the first may have the weights of an earlier day.
     """
     day = int(wall_time // _DAY_S)
-    name, releases = f"{_DAILY_PREFIX}{np.datetime64(day, 'D')}", state.releases.by_name
+    name, releases = f"{DAILY_PREFIX}{np.datetime64(day, 'D')}", state.releases.by_name
     round_numbers = [release.round for other, release in releases.items() if other.startswith(name)]
     if not round_numbers:
         return name

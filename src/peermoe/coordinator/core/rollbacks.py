@@ -67,7 +67,15 @@ def roll_back_model(
     if request := _request_confirmation(holders, confirmed):
         return request
     records = [
-        _restore_version(context, repairer, norm_histories, lineage, targets[lineage], holders[lineage])
+        _restore_version(
+            context,
+            repairer,
+            norm_histories,
+            lineage,
+            targets[lineage],
+            holders[lineage],
+            target_round=round_number,
+        )
         for lineage in targets
     ]
     return _publish_versions(context, records)
@@ -176,6 +184,7 @@ def _restore_version(
     release: str | None = None,
     changes_cohorts: bool = False,
     replaces_lost_head: bool = False,
+    target_round: int | None = None,
 ) -> VersionRolledBack:
     state, chain = context.state, context.state.lineages[lineage]
     remainder_digest = repairer.replicas.find_remainder(lineage, target)
@@ -198,6 +207,7 @@ def _restore_version(
         changes_cohorts=changes_cohorts,
         prunes_repeats=not replaces_lost_head,
         replaces_lost_head=replaces_lost_head,
+        target_round=target_round,
         is_after_round=not state.is_round_open,
         norm_history=norm_histories.get((chain.expert, target.number)),
     )

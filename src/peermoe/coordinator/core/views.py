@@ -251,6 +251,14 @@ class CoreView:
         """Empty from the start of an epoch until its first round."""
         return dict(count_users(self._context))
 
+    def map_used_experts(self) -> dict[str, Set[int]]:
+        return {name: member.usage.keys() | member.followed for name, member in self._fleet.members.items()}
+
+    def map_absences(self) -> dict[str, float]:
+        """Map each enrolled clinic that is not live to the seconds for which this process has missed it."""
+        absent = (name for name in self.state.keys.get("clinic", ()) if not self._fleet.is_live(name))
+        return {name: self._fleet.get_absence_s(name) for name in absent}
+
     def map_absent_witness_hosts(self) -> dict[str, float]:
         """Map each witness whose clinic is not live to the monotonic time at which that began."""
         absent = (self._fleet.members[name] for name in self._fleet.absent_names & self._fleet.members.keys())
@@ -260,12 +268,14 @@ class CoreView:
             if member.health and member.health.witness and member.name in self.state.joined_sequences
         }
 
-    def describe_member(self, name: str) -> tuple[ClinicView, list[CohortView]]:
-        """Return the clinic's state, and its cohort for each expert that it uses."""
+    def describe_member(
+        self, name: str, remembered_experts: Iterable[int] = ()
+    ) -> tuple[ClinicView, list[CohortView]]:
+        """Return the clinic's state, and its cohort for each expert that it uses or, if unknown, used."""
         if name not in self.state.keys.get("clinic", ()):
             raise RefusalError("unknown_node", f"no clinic is named {name[:64]!r}")
         member, user_counts = self._fleet.members.get(name), count_users(self._context)
-        experts = sorted(member.usage.keys() | member.followed) if member else []
+        experts = sorted((member and member.usage.keys() | member.followed) or remembered_experts)
         lineages = {expert: self.state.get_lineage(name, expert) for expert in experts}
         return self._describe_clinic(name), [
             CohortView(expert=expert, lineage=lineage, user_count=user_counts[lineage])
@@ -292,10 +302,8 @@ class CoreView:
             self.state.promotions.adoptions.get(name),
         )
         served = adoption.promotion if adoption else None
-        is_serving = served and member and member.served_promotion == served
-        if is_serving and problem and problem.startswith("approval_lost"):
-            # A problem expires by rounds, and none opens during a pause.
-            problem_round = problem = None
+        if member and member.lost_approval:
+            problem_round, problem = round_number, member.lost_approval
         # Only `promote --clinic` renumbers an adoption, and it lists the clinic in `by_clinic`.
         is_version_known = served == promoted and name not in self.state.promotions.by_clinic
         if member and member.is_connected and member.served_promotion != served:

@@ -9,6 +9,7 @@ from peermoe.protocol.reports import ClinicView, Status
 
 _HOLDER_COUNT = 2
 _MAX_LISTED_COUNT = 10
+_FATAL_PROBLEMS = ("missing", "empty", "unreadable")
 
 
 def describe_witnesses(witnesses: Collection[str], hosts: Mapping[str, str]) -> str:
@@ -44,9 +45,11 @@ def describe_alarm(
             "be deleted."
         )
     trainers = [health for health in live_reports if health.is_training]
-    if trainers and all(not health.note_count or health.export_problem == "missing" for health in trainers):
-        # A clinic keeps its notes in memory while its data directory is unreadable.
+    if trainers and all(not item.note_count or item.export_problem in _FATAL_PROBLEMS for item in trainers):
+        # A clinic keeps its notes in memory while its exports are unreadable.
         exception = ", except on notes read earlier" if any(health.note_count for health in trainers) else ""
+        if any(health.export_problem == "unreadable" for health in trainers):
+            return "Every live clinic has a missing, empty or unreadable export, so new notes may not train."
         return f"No live clinic has an export with labelled notes, so nothing trains{exception}."
     return ""
 

@@ -2,7 +2,7 @@
 
 import logging
 import statistics
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Final, Literal
 
@@ -11,20 +11,26 @@ import msgspec
 from peermoe.coordinator.dashboard.overview import Event, RoundSummary, summarise_round
 from peermoe.errors import InputError
 from peermoe.ledger import records
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Health
-from peermoe.protocol.reports import RoundResult
+from peermoe.protocol.reports import ChannelComparison, RoundResult
 from peermoe.storage.json_files import read_json_file
 
 logger = logging.getLogger(__name__)
 
 ROUND_COUNT: Final = 64
 _EVENT_COUNT: Final = 20
+# A shorter absence is not worth the bytes of a copy to the standbys.
+_MIN_ABSENCE_S: Final = 5
 
 
 class ClinicHistory(msgspec.Struct, kw_only=True, gc=False):
     health: Health | None = None
     accuracy: float | None = None
     accuracy_round: int | None = None
+    comparison: ChannelComparison | None = None
+    # Those that it used in its last round.
+    experts: tuple[int, ...] = ()
     # The last round in which it set out to contribute, and that round's counts.
     contribution_round: int | None = None
     contribution_count: int = 0
@@ -37,6 +43,8 @@ class History(msgspec.Struct, kw_only=True):
     clinics: dict[str, ClinicHistory] = {}
     # lineage -> the clinics that used it in the last round
     user_counts: dict[int, int] = {}
+    # clinic -> the Unix time since which it is not live
+    absent_since: dict[str, int] = {}
     # The remaining fields are derived from the ledger's records up to this sequence.
     sequence: int = 0
     ledger_round: int = 0
@@ -61,8 +69,8 @@ class History(msgspec.Struct, kw_only=True):
         reports = ((name, clinic.health) for name, clinic in self.clinics.items())
         return {health.witness: name for name, health in reports if health and health.witness}
 
-    def add_records(self, numbered: Iterable[tuple[int, records.Record]]) -> None:
-        """Records that do not directly follow `sequence` are skipped."""
+    def add_records(self, numbered: Iterable[tuple[int, records.Record]], time: float | None = None) -> None:
+        """Records that do not directly follow `sequence` are skipped. `time` is that of their commit."""
         for sequence, record in numbered:
             if sequence != self.sequence + 1:
                 continue
@@ -76,35 +84,60 @@ class History(msgspec.Struct, kw_only=True):
                         self.merged_counts[name] = self.merged_counts.get(name, 0) + 1
                 case records.RoundOpened():
                     self.ledger_round = record.round
-                case records.VersionRolledBack(replaces_lost_head=True):
-                    self._add_event(f"Version {record.parent_version} of expert {record.expert} was lost")
-                case records.ContributionLost():
-                    self._add_event(f"Contribution {record.contribution_id} was lost")
-                case records.VersionRolledBack():
-                    self.rollback_round = self.ledger_round
-                    self._add_event(
-                        f"Rolled back to release {record.release}" if record.release else "Rolled back"
-                    )
-                case records.TrainingPaused():
-                    self._add_event("Training paused")
-                case records.TrainingResumed():
-                    self._add_event("Training resumed")
-                case records.ReleaseCreated(is_daily=False):
-                    self._add_event(f"Release {record.name} created")
-                case records.ReleasePromoted():
-                    names = ", ".join(record.clinics[:3]) or "all clinics"
-                    others = f" and {len(record.clinics) - 3} more" if record.clinics[3:] else ""
-                    self._add_event(f"Release {record.name} promoted to {names}{others}")
-                case records.EpochStarted() if self.ledger_round:
-                    self._add_event(f"Epoch {record.epoch} started, after a restart or a takeover")
+                case _:
+                    if isinstance(record, records.VersionRolledBack) and not record.replaces_lost_head:
+                        self.rollback_round = self.ledger_round
+                    if description := self._describe_record(record):
+                        event = Event(self.ledger_round, description, time)
+                        self.events = [*self.events[1 - _EVENT_COUNT :], event]
 
-    def _add_event(self, description: str) -> None:
-        # A rollback has one record for each lineage.
-        if (event := Event(self.ledger_round, description)) not in self.events[-1:]:
-            self.events = [*self.events[1 - _EVENT_COUNT :], event]
+    def _describe_record(self, record: records.Record) -> str | None:
+        match record:
+            case records.VersionRolledBack(replaces_lost_head=True):
+                return f"Version {record.parent_version} of expert {record.expert} was lost"
+            case records.ContributionLost():
+                return f"Contribution {record.contribution_id} was lost"
+            # A rollback has one record for each lineage, and the shared parts have one lineage.
+            case records.VersionRolledBack() if record.expert == SHARED:
+                if record.target_round is not None:
+                    return f"Rolled back to round {record.target_round}"
+                return f"Rolled back to release {record.release}" if record.release else "Rolled back"
+            case records.TrainingPaused():
+                return "Training paused"
+            case records.TrainingResumed():
+                return "Training resumed"
+            case records.ReleaseCreated(is_daily=False):
+                return f"Release {record.name} created"
+            case records.ReleaseDeleted() if not record.name.startswith(records.DAILY_PREFIX):
+                return f"Release {record.name} deleted"
+            case records.ReleasePromoted():
+                names = sorted(set(record.clinics).difference(record.renumbered_clinics))
+                others = f" and {len(names) - 3} more" if names[3:] else ""
+                return f"Release {record.name} promoted to {', '.join(names[:3]) or 'all clinics'}{others}"
+            case records.NodeRevoked():
+                return f"{record.role.capitalize()} {record.name} {record.reason}"
+            case records.EpochStarted() if self.ledger_round:
+                return f"Epoch {record.epoch} started, after a restart or a takeover"
+        return None
+
+    def update_absences(self, absences_s: Mapping[str, float], time: float) -> bool:
+        """Return whether any has changed. A known start stays, because a new epoch measures from its own."""
+        previous = self.absent_since
+        self.absent_since = {
+            name: previous.get(name) or round(time - absence_s)
+            for name, absence_s in absences_s.items()
+            if name in previous or absence_s >= _MIN_ABSENCE_S
+        }
+        return self.absent_since != previous
 
     def get_clinic(self, name: str) -> ClinicHistory:
         return self.clinics.get(name) or self.clinics.setdefault(name, ClinicHistory())
+
+    def set_health(self, name: str, health: Health) -> None:
+        clinic = self.get_clinic(name)
+        clinic.health = health
+        if health.has_test_notes is False:
+            clinic.accuracy = clinic.accuracy_round = clinic.comparison = None
 
     def add_round(self, result: RoundResult, members: Collection[str]) -> None:
         """A clinic that was not measured counts with its last accuracy, so that absences move no mean."""
@@ -112,6 +145,7 @@ class History(msgspec.Struct, kw_only=True):
             clinic = self.get_clinic(name)
             if outcome.accuracy is not None:
                 clinic.accuracy, clinic.accuracy_round = outcome.accuracy, result.round
+                clinic.comparison = outcome.comparison
             if outcome.contribution_count:
                 clinic.contribution_round, clinic.contribution_count = (
                     result.round,

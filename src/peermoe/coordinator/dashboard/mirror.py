@@ -3,6 +3,7 @@
 Its messages are fields of the calls with which a standby follows the ledger.
 """
 
+import zlib
 from collections.abc import Callable
 
 import msgspec
@@ -20,12 +21,15 @@ class MirrorRequest(msgspec.Struct, frozen=True, array_like=True):
     last_round: int
     # Only in a connection's first request, and likewise in the reply.
     link: DashboardLink | None
+    absence_checksum: int
 
 
 class MirrorReply(msgspec.Struct, frozen=True, array_like=True):
     # The rounds after `last_round`, `clinics` and `user_counts`, compressed by Zstandard; or empty.
     update: bytes
     link: DashboardLink | None
+    # Clinics also leave while no round closes. None if the standby's checksum matches.
+    absent_since: dict[str, int] | None
 
 
 class HistoryMirror:
@@ -40,7 +44,8 @@ class HistoryMirror:
         return list(dict.fromkeys(self._links.values()))
 
     def create_request(self, connection: Connection) -> MirrorRequest:
-        return MirrorRequest(self.history.last_round, None if connection in self._links else self.own_link)
+        link = None if connection in self._links else self.own_link
+        return MirrorRequest(self.history.last_round, link, zlib.crc32(self._encode_absences()))
 
     def create_reply(
         self, connection: Connection, request: MirrorRequest, try_spend_bytes: Callable[[int], bool]
@@ -51,15 +56,23 @@ class HistoryMirror:
         if self.history.last_round > request.last_round:
             update = self._encode_update(request.last_round)
             update = update if try_spend_bytes(len(update)) else b""
-        return MirrorReply(update, link) if update or link else None
+        absences = self._encode_absences()
+        if zlib.crc32(absences) != request.absence_checksum and try_spend_bytes(len(absences)):
+            return MirrorReply(update, link, self.history.absent_since)
+        return MirrorReply(update, link, None) if update or link else None
 
     def apply_reply(self, connection: Connection, reply: MirrorReply) -> None:
         self._add_link(connection, reply.link)
+        if reply.absent_since is not None:
+            self.history.absent_since = reply.absent_since
         if reply.update:
             rounds, self.history.clinics, self.history.user_counts = _UPDATE_DECODER.decode(
                 zstandard.decompress(reply.update)
             )
             self.history.append_summaries(rounds)
+
+    def _encode_absences(self) -> bytes:
+        return msgspec.msgpack.encode(self.history.absent_since)
 
     def _encode_update(self, after_round: int) -> bytes:
         """Cached, because a request that the allowance defers is tried again after each commit."""

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from peermoe.coordinator.dashboard.links import DashboardLink
+from peermoe.coordinator.dashboard.releases import ReleaseSummary
 from peermoe.protocol.reports import ClinicView, LineageView, RoundResult, Status
 
 MAX_LISTED_COUNT: Final = 50
@@ -41,6 +42,8 @@ class ExpertSummary(msgspec.Struct, kw_only=True):
 class Event(msgspec.Struct):
     round: int
     description: str
+    # Unix time. None if this coordinator read the record later.
+    time: float | None = None
 
 
 class Overview(msgspec.Struct, kw_only=True):
@@ -55,10 +58,11 @@ class Overview(msgspec.Struct, kw_only=True):
     # Whether this process was a standby before it became active.
     has_taken_over: bool
     other_coordinators: list[DashboardLink]
-    # Pauses, releases, rollbacks and epochs, oldest first.
+    # Operators' actions, losses and epochs, oldest first.
     events: list[Event]
     # Whether a rollback has followed the last round's measurement.
     is_accuracy_outdated: bool
+    releases: ReleaseSummary
     rounds: list[RoundSummary]
     experts: list[ExpertSummary]
     live_clinics: list[str]

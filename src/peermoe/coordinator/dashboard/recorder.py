@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from pathlib import Path
 
 from peermoe.coordinator.archive import NumberedRecords
@@ -24,9 +25,9 @@ class HistoryRecorder:
         self._monitor = monitor
         self._path = state_directory / "dashboard.json"
         self.history = load_history(self._path)
-        # None after a change of a clinic's health.
+        # None after a change of a clinic's health or absence.
         self._saved_round: int | None = self.history.last_round
-        self._queued: list[NumberedRecords] = []
+        self._queued: list[tuple[NumberedRecords, float | None]] = []
         self._committed_sequence = 0
 
     @property
@@ -36,22 +37,30 @@ class HistoryRecorder:
     def queue_records(self, records: NumberedRecords) -> None:
         """Called within each commit, so the work is left to `update_history`."""
         if records:
-            self._queued.append(records)
+            # Any other coordinator may be reading old records.
+            self._queued.append((records, time.time() if self._monitor.is_active() else None))
             self._committed_sequence = records[-1][0]
 
     def update_history(self) -> dict[str, Health | None]:
         """Return each member's report. Raises RefusalError unless this coordinator is active."""
         history = self.history
-        for records in self._queued:
-            history.add_records(records)
+        for records, commit_time in self._queued:
+            history.add_records(records, commit_time)
         self._queued.clear()
         reports = self._monitor.list_health()
         for name, health in reports.items():
             if health and history.get_clinic(name).health != health:
-                history.get_clinic(name).health, self._saved_round = health, None
+                history.set_health(name, health)
+                self._saved_round = None
+        if history.update_absences(self._monitor.map_absences(), time.time()):
+            self._saved_round = None
+            self._monitor.notify_standbys()
         for result in self._monitor.list_results():
             if result.training and result.round > history.last_round:
                 history.add_round(result, reports)
+                for name, experts in self._monitor.map_used_experts().items():
+                    if experts and name in history.clinics:
+                        history.clinics[name].experts = tuple(sorted(experts))
                 history.user_counts = self._monitor.count_lineage_users() or history.user_counts
                 self._monitor.notify_standbys()
         return reports

@@ -18,6 +18,7 @@ from peermoe.coordinator.dashboard.history import ClinicHistory
 from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.dashboard.overview import MAX_LISTED_COUNT, Overview, summarise_experts
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
+from peermoe.coordinator.dashboard.releases import ClinicRelease, describe_clinic_release, summarise_releases
 from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.read_confirmation import NoTokensError
 from peermoe.durations import POLL_S
@@ -35,11 +36,12 @@ _STATIC_FILES: Final = {
     "/dashboard.css": ("dashboard.css", "text/css"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("dashboard", "charts", "clinics", "elements", "failover", "formats")
+        for name in ("dashboard", "charts", "clinics", "elements", "failover", "formats", "probe", "releases")
     },
 }
 # Clinics write their own problem messages, so the page may run and load nothing but these files.
-_CONTENT_POLICY: Final = "default-src 'self'; img-src data:; frame-ancestors 'none'; connect-src 'self'"
+_CONTENT_POLICY: Final = "default-src 'self'; img-src data:; frame-ancestors 'none'"
+_PROBE_POLICY: Final = "default-src 'none'; connect-src http: https:"
 
 
 class ClinicDetails(msgspec.Struct, kw_only=True):
@@ -49,6 +51,7 @@ class ClinicDetails(msgspec.Struct, kw_only=True):
     accuracy: float | None
     accuracy_round: int | None
     is_accuracy_outdated: bool
+    release: ClinicRelease
     contribution_round: int | None
     contribution_count: int
     included_count: int
@@ -83,8 +86,20 @@ class Dashboard:
         fleet.alarm = describe_alarm(
             status, absent, hosts, monitor.is_committing(), filter(None, live_reports)
         )
+        for clinic in fleet.clinics:
+            self._extend_absence(clinic)
         fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(reports)
         fleet.warnings += list_domain_warnings(fleet.clinics, hosts, status.witness_count)
+
+    def _extend_absence(self, clinic: ClinicView) -> None:
+        """It may have begun before this coordinator's epoch."""
+        if clinic.absent_s is not None and (start := self._history.absent_since.get(clinic.name)):
+            clinic.absent_s = max(clinic.absent_s, float(int(time.time()) - start))
+
+    def _describe_release(self, clinic: ClinicView) -> ClinicRelease:
+        history = self._history.clinics.get(clinic.name)
+        is_current = history and not self._history.predates_rollback(history.accuracy_round)
+        return describe_clinic_release(clinic, history.comparison if history and is_current else None)
 
     async def _build_overview(self) -> Overview:
         monitor, history = self._monitor, self._history
@@ -106,6 +121,7 @@ class Dashboard:
             other_coordinators=self._mirror.list_links(),
             events=history.events,
             is_accuracy_outdated=any(history.predates_rollback(last.round) for last in history.rounds[-1:]),
+            releases=summarise_releases([self._describe_release(c) for c in clinics if c.promoted_release]),
             rounds=history.rounds,
             experts=summarise_experts(fleet.lineages),
             live_clinics=[clinic.name for clinic in clinics if clinic.state == "live"],
@@ -133,9 +149,14 @@ class Dashboard:
 
     @Operation("One clinic's state, work and exports", (Scope.MONITOR,), ClinicDetails, is_polled=True)
     async def _get_clinic(self, request: web.Request) -> web.Response:
-        view, cohorts = self._monitor.build_clinic(request.match_info["name"])
         self._recorder.update_history()
-        fields = msgspec.structs.asdict(self._history.clinics.get(view.name) or ClinicHistory())
+        history = self._history.clinics.get(name := request.match_info["name"]) or ClinicHistory()
+        view, cohorts = self._monitor.build_clinic(name, history.experts)
+        self._extend_absence(view)
+        for cohort in cohorts:
+            cohort.user_count = cohort.user_count or self._history.user_counts.get(cohort.lineage, 0)
+        fields = msgspec.structs.asdict(history)
+        del fields["comparison"], fields["experts"]
         health: Health | None = fields.pop("health")
         exported_at = health.exported_at if health else None
         details = ClinicDetails(
@@ -145,6 +166,7 @@ class Dashboard:
             total_included_count=self._history.merged_counts.get(view.name, 0)
             if self._recorder.is_current
             else None,
+            release=self._describe_release(view),
             cohorts=cohorts,
             note_count=health.note_count if health else None,
             export_age_s=exported_at and max(0.0, time.time() - exported_at),
@@ -157,9 +179,8 @@ class Dashboard:
     async def _get_static_file(self, request: web.Request) -> web.Response:
         name, content_type = _STATIC_FILES[request.path]
         body = files(__package__).joinpath("static", name).read_bytes()
-        probe_urls = [f"{link.url}readyz" for link in self._mirror.list_links()]
         headers = {
-            "Content-Security-Policy": " ".join([_CONTENT_POLICY, *probe_urls]),
+            "Content-Security-Policy": _PROBE_POLICY if name == "probe.js" else _CONTENT_POLICY,
             "X-Content-Type-Options": "nosniff",
             "Cache-Control": "no-cache",
         }

@@ -1,7 +1,8 @@
 // The clinic grid, the table of clinics that need attention, and one clinic's details.
 
-import { createElement, getElement, updateChildren } from "./elements.js";
+import { createElement, formatMessage, getElement, updateChildren } from "./elements.js";
 import { formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
+import { createComparison, describeRelease } from "./releases.js";
 
 const INITIAL_ROW_LIMIT = 8;
 const DOCTOR = "Run `peermoe doctor` at the clinic";
@@ -9,6 +10,10 @@ const DOCTOR = "Run `peermoe doctor` at the clinic";
 const STATE_ADVICE = {
   live: ["", ""],
   bad_export: ["", ""],
+  approval_lost: [
+    "Its approved model was lost with the disk, so it refuses predictions.",
+    "Restore its directory `releases`, or approve a new fit with `peermoe promote RELEASE --clinic CLINIC`.",
+  ],
   unresponsive: [
     "Connected, but answers no probe: paused, overloaded or cut off.",
     "Nothing, if it is brief: rounds do not wait for it. Otherwise check the machine's load and network.",
@@ -29,16 +34,24 @@ const EXPORT_ADVICE = {
 
 let rowLimit = INITIAL_ROW_LIMIT;
 
-const getDisplayState = ({ state, export_problem, incompatible_columns }) =>
-  state === "live" && (export_problem || incompatible_columns.length) ? "bad_export" : state;
+const isApprovalLost = ({ last_problem }) => Boolean(last_problem?.startsWith("approval_lost"));
+
+function getDisplayState(clinic) {
+  if (clinic.state !== "live") return clinic.state;
+  if (isApprovalLost(clinic)) return "approval_lost";
+  return clinic.export_problem || clinic.incompatible_columns.length ? "bad_export" : "live";
+}
+
 const createBadge = (state) => createElement("span", { class: `badge ${state}` }, formatState(state));
 
 function listAdvice(clinic) {
-  const problem = clinic.last_problem && [`Round ${clinic.last_problem_round}: ${clinic.last_problem}`, "See the clinic's log."];
+  const problem = isApprovalLost(clinic)
+    ? STATE_ADVICE.approval_lost.map((text) => text.replace("RELEASE --clinic CLINIC", () => `${clinic.promoted_release} --clinic ${clinic.name}`))
+    : clinic.last_problem && [`Round ${clinic.last_problem_round}: ${clinic.last_problem}`, "See the clinic's log."];
   const mismatch = clinic.version_mismatch && [`It is refused: ${clinic.version_mismatch}.`, "Upgrade the older of the two nodes."];
   const columns = clinic.incompatible_columns.length && [
     `Incompatible with the network's scale, and not used: column ${clinic.incompatible_columns.join(", ")}.`,
-    "Convert the values, or write their unit in each cell.",
+    "Declare their unit in `columns` under [notes], or convert the values.",
   ];
   const pairs = [mismatch || STATE_ADVICE[clinic.state], EXPORT_ADVICE[clinic.export_problem], columns, problem].filter(Boolean);
   return [0, 1].map((index) => pairs.map((pair) => pair[index]).join(" ").trim());
@@ -95,7 +108,7 @@ export function renderFlagged({ flagged_clinics }) {
       createElement("button", { value: clinic.name, class: "link" }, clinic.name),
       createBadge(getDisplayState(clinic)),
       formatOptional(clinic.absent_s, formatSeconds),
-      ...listAdvice(clinic),
+      ...listAdvice(clinic).map((text) => createElement("span", {}, ...formatMessage(text))),
     ];
     return createElement("tr", { "data-key": clinic.name }, ...cells.map((cell) => createElement("td", {}, cell)));
   });
@@ -113,7 +126,12 @@ export function renderDetails(details) {
     `expert ${expert}${lineage === expert ? "" : `, lineage ${lineage}`} (${formatCount(user_count)})`;
   const facts = {
     State: createBadge(getDisplayState(clinic)),
-    ...(cause && { Cause: cause, "What to do": action }),
+    ...(cause && { Cause: createElement("span", {}, ...formatMessage(cause)), "What to do": createElement("span", {}, ...formatMessage(action)) }),
+    ...(details.release.promoted_release && {
+      Release: describeRelease(details.release),
+      "Accuracy, approved → newest": createComparison(details.release.accuracy),
+      "Under-triage, approved → newest": createComparison(details.release.under_triage),
+    }),
     Accuracy: formatOptional(details.accuracy, (value) =>
       `${formatPercent(value)} in round ${details.accuracy_round}${details.is_accuracy_outdated ? "; outdated by the rollback" : ""}`),
     Contributions: formatOptional(details.contribution_round, (round) =>

@@ -2,9 +2,10 @@
 
 import { createCohortChart, createLineChart } from "./charts.js";
 import { moveGridFocus, raiseRowLimit, renderClinics, renderDetails, renderFlagged } from "./clinics.js";
-import { createElement, getElement, updateChildren } from "./elements.js";
+import { createElement, formatMessage, getElement, updateChildren } from "./elements.js";
 import { probeStandbys, setFailoverMode } from "./failover.js";
 import { formatBytes, formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
+import { renderReleases } from "./releases.js";
 
 const POLL_INTERVAL_MS = 1000;
 const STALE_AFTER_MS = 2800;
@@ -124,7 +125,8 @@ function renderNotices({ rounds, under_replicated, problem_counts }) {
 }
 
 function renderEvents({ events }) {
-  const items = events.toReversed().map(({ round, description }) => `Round ${round}: ${description}`);
+  const items = events.toReversed().map(({ round, description, time }) =>
+    `Round ${round}${time ? `, ${new Date(1000 * time).toLocaleString()}` : ""}: ${description}`);
   updateChildren(getElement("events"), ...(items.length ? items : ["None."]).map((item) => createElement("li", {}, item)));
 }
 
@@ -132,13 +134,22 @@ function renderBanners({ status, warnings, has_quorum, has_taken_over }) {
   const notes = [
     !has_quorum && "These figures are unconfirmed: a majority of the witnesses does not answer, and another coordinator may have taken over.",
     status.is_paused && "Training is paused. Continue it with `peermoe resume`.",
-    has_taken_over && has_quorum && "This coordinator was a standby, and has taken over.",
   ];
+  const isTakeoverShown = has_taken_over && has_quorum && sessionStorage.getItem("dismissedEpoch") !== String(status.epoch);
+  const takeover = createElement(
+    "p", { class: "primary" }, "This coordinator was a standby, and has taken over. ", createElement("button", {}, "Dismiss"));
   updateChildren(
     getElement("banners"),
-    ...warnings.map((text) => createElement("p", { class: "warning" }, text)),
-    ...notes.filter(Boolean).map((text) => createElement("p", { class: "primary" }, text)),
+    ...warnings.map((text) => createElement("p", { class: "warning" }, ...formatMessage(text))),
+    ...notes.filter(Boolean).map((text) => createElement("p", { class: "primary" }, ...formatMessage(text))),
+    ...(isTakeoverShown ? [takeover] : []),
   );
+}
+
+// The dialog is modal, so it covers the page's own alert.
+function showDetailsProblem(message) {
+  Object.assign(getElement("details-problem"), { textContent: message, hidden: !message });
+  getElement("details-facts").hidden = Boolean(message);
 }
 
 function showOutage(label, message) {
@@ -149,10 +160,11 @@ function showOutage(label, message) {
 function showConnection(label, className, message, isStale = className !== "good") {
   Object.assign(getElement("connection"), { textContent: label, className: `badge ${className}` });
   // A screen reader announces every assignment.
-  if (getElement("alert").textContent !== message) getElement("alert").textContent = message;
+  if (getElement("alert").textContent !== message.replaceAll("`", "")) getElement("alert").replaceChildren(...formatMessage(message));
   Object.assign(getElement("alert"), { className, hidden: !message });
   getElement("fleet").classList.toggle("stale", isStale);
   getElement("banners").hidden = isStale;
+  if (isStale) showDetailsProblem(message || "This page is out of date.");
 }
 
 // A browser never sends the fragment to a server. It is removed so that it stays out of copied links.
@@ -175,7 +187,9 @@ async function fetchJson(path) {
 async function refreshDetails() {
   const name = selectedName;
   const [response, content] = await fetchJson(`v1/clinics/${encodeURIComponent(name)}`);
-  if (name === selectedName && response.ok) renderDetails(content);
+  if (name !== selectedName) return;
+  showDetailsProblem(response.ok ? "" : content.message ?? `HTTP ${response.status}`);
+  if (response.ok) renderDetails(content);
 }
 
 function selectClinic(name) {
@@ -207,7 +221,9 @@ async function refreshPage() {
   restartStaleTimer();
   const isRefused = [401, 403].includes(response.status);
   getElement("login").hidden = !isRefused;
+  getElement("sign-out").hidden = isRefused || !token;
   if (isRefused) {
+    getElement("details").close();
     getElement("fleet").hidden = true;
     return showConnection("token required", "warning", token ? "The coordinator refused this token. It needs the scope monitor." : "");
   }
@@ -223,7 +239,7 @@ async function refreshPage() {
   else if (overview.warnings.length) showConnection("degraded", "warning", "", false);
   else showConnection("connected", "good", "");
   getElement("fleet").hidden = false;
-  for (const render of [renderBanners, renderTiles, renderEvents, renderClinics, renderFlagged, renderNotices]) render(overview);
+  for (const render of [renderBanners, renderTiles, renderEvents, renderClinics, renderFlagged, renderReleases, renderNotices]) render(overview);
   const charts = JSON.stringify([overview.rounds, overview.experts, innerWidth]);
   if (charts !== renderedCharts) for (const render of [renderCharts, renderTables]) render(overview);
   renderedCharts = charts;
@@ -247,7 +263,7 @@ getElement("more").addEventListener("click", () => {
   renderFlagged(overview);
   rows[firstAddedIndex].querySelector("button").focus();
 });
-for (const id of ["clinics", "flagged"]) {
+for (const id of ["clinics", "flagged", "release-rows"]) {
   getElement(id).addEventListener("click", ({ target }) => target.value && selectClinic(target.value));
 }
 getElement("clinics").addEventListener("keydown", moveGridFocus);
@@ -257,7 +273,17 @@ getElement("find").addEventListener("submit", (event) => {
   const text = getElement("find-name").value.trim().toLowerCase();
   const names = [...getElement("clinics").children].map(({ value }) => value);
   const name = names.find((other) => other.toLowerCase() === text) ?? names.find((other) => other.toLowerCase().includes(text));
+  getElement("find-result").textContent = name ? "" : "No clinic has this name.";
   if (name) selectClinic(name);
+});
+getElement("banners").addEventListener("click", ({ target }) => {
+  if (target.tagName !== "BUTTON") return;
+  sessionStorage.setItem("dismissedEpoch", overview.status.epoch);
+  renderBanners(overview);
+});
+getElement("sign-out").addEventListener("click", () => {
+  sessionStorage.clear();
+  location.reload();
 });
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();

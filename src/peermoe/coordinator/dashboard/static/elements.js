@@ -12,6 +12,9 @@ export function createElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
 
+// Returns the nodes of `text`, in which backticks enclose commands.
+export const formatMessage = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
 const getKey = (node, index) => `${node.nodeName} ${node.dataset?.key ?? `#${index}`}`;
 
 function updateNode(node, expected) {

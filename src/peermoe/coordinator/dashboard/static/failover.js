@@ -2,22 +2,18 @@
 
 import { createElement, getElement, updateChildren } from "./elements.js";
 
-const PROBE_TIMEOUT_MS = 2000;
-
 // The last known links, which outlive this coordinator.
 let links = [];
 let mode = "active";
 const readyUrls = new Set();
 
-async function probeReadiness({ url }) {
-  try {
-    const response = await fetch(`${url}readyz`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
-    if (response.ok) return readyUrls.add(url);
-  } catch {
-    // Only a ready coordinator lets another origin read its answer.
-  }
-  readyUrls.delete(url);
-}
+// It is loaded now, because this coordinator will not answer when it is needed.
+const prober = new Worker("probe.js");
+prober.onmessage = ({ data: { url, isReady } }) => {
+  if (isReady && mode === "unavailable") readyUrls.add(url);
+  else readyUrls.delete(url);
+  renderLinks();
+};
 
 const isActive = (url) => mode === "standby" || readyUrls.has(url);
 
@@ -38,9 +34,8 @@ export function setFailoverMode(newMode, newLinks) {
   renderLinks();
 }
 
-export async function probeStandbys() {
-  if (mode === "unavailable") await Promise.all(links.map(probeReadiness));
-  renderLinks();
+export function probeStandbys() {
+  if (mode === "unavailable") for (const { url } of links) prober.postMessage(url);
 }
 
 // The token is added only on a click, so that it stays out of copied links.
