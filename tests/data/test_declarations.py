@@ -9,7 +9,7 @@ from peermoe.columns import parse_cell
 from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
 from peermoe.data.proposal import declare_columns
-from peermoe.data.schema import bind_columns
+from peermoe.data.schema import bind_columns, join_records
 from peermoe.errors import InputError
 
 
@@ -75,6 +75,12 @@ def test_values_resolve_a_text_column_only_if_they_are_unambiguous(name, values,
     else:
         with pytest.raises(InputError, match=f"add --column {name}:"):
             declare_columns(["cc", name], [], {name: values * 9})
+
+
+def test_data_check_takes_a_unit_from_a_column_of_units(tmp_path):
+    (tmp_path / "a.csv").write_text("text,troponin,troponin_unit,label\ncough,2,ng/mL,3\n")
+    output = CliRunner().invoke(app, ["check", str(tmp_path)]).output
+    assert output.endswith("  --text-column text\n  --column troponin:number:ng/ml\n")
 
 
 def test_data_check_proposes_options_that_declare_the_columns(tmp_path):
@@ -158,6 +164,29 @@ def test_cell_of_codes_is_split_into_codes_and_words(value, codes, words):
     cell = parse_cell(column, value)
     assert (cell.codes, cell.words, cell.value) == (tuple(codes.split()), words, None)
     assert parse_cell(column, cell.text) == cell
+
+
+@pytest.mark.parametrize(
+    ("declaration", "unit_name", "unit", "expected"),
+    [
+        ("troponin:number:ng/L", "troponin_unit", "ng/mL", 2000),
+        ("troponin:number:ng/L", "Troponin UOM", "", 2),
+        ("troponin:number:ng/L", "troponin_unit", "Einheiten", "incompatible_unit"),
+        ("troponin:number:ng/L", "troponin_unit", "mmol/L", "incompatible_unit"),
+        ("crp_value:number:mg/L", "crp_units", "mg/dL", 20),
+        ("age:number", "age_unit", "mo", 1 / 6),
+        ("age:number", "age_unit", "Tage", "incompatible_unit"),
+        ("age:number", "care_unit", "days", 2),
+    ],
+)
+def test_column_of_units_applies_in_files_and_records(tmp_path, declaration, unit_name, unit, expected):
+    note_format, name = create_format(declaration), declaration.split(":")[0]
+    (path := tmp_path / "today.csv").write_text(f"{unit_name},text,{name},label\n{unit},fever,2,3\n")
+    (record,) = join_records([{"text": "fever", name: 2, unit_name: unit or None}], note_format)
+    assert (record.cells[0].problem or pytest.approx(record.cells[0].value)) == expected
+    assert (
+        read_notes(path, "12345", note_format).texts == [record] == [_read_rows([], path, note_format)[0][1]]
+    )
 
 
 def check_both_readers_raise(path, note_format, message):

@@ -13,14 +13,13 @@ from peermoe.columns import Cell, Column, Note, Record, is_missing, parse_cell
 from peermoe.columns.categories import is_identifying_column, is_prose_column, parse_flag
 from peermoe.columns.cells import CODE_PATTERN, is_unrecorded
 from peermoe.columns.declaration import ColumnType, format_option, parse_declaration
-from peermoe.columns.migration import resolve_column
 from peermoe.columns.quantities import Quantity
 from peermoe.columns.units import normalise_unit
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import get_declarations
 from peermoe.data.schema import check_columns
 from peermoe.data.table import normalise_name, parse_table
-from peermoe.data.units_row import UnitsRow
+from peermoe.data.units_row import UnitsRow, find_unit_columns
 from peermoe.data.workbook import read_table_text
 from peermoe.errors import InputError
 
@@ -28,6 +27,7 @@ from peermoe.errors import InputError
 Samples = Mapping[str, Sequence[str]]
 
 _MAX_SAMPLED_FILE_COUNT: Final = 24
+_MAX_SAMPLED_COLUMN_COUNT: Final = 256
 _MAX_SAMPLED_ROW_COUNT: Final = 1000
 # The share of a column's values that decides its type or unit. The others are typing errors and remarks.
 _MIN_SHARE: Final = 0.8
@@ -59,8 +59,16 @@ def sample_columns(paths: Sequence[Path], note_format: NoteFormat) -> dict[str, 
             content = read_table_text(path, note_format.encoding, required)
             header = next((row.header for row in parse_table(path, content, required) if row.header), ())
             counts = Counter(map(normalise_name, [*header, *required]))
-            others = [name.strip() for name in header if name.strip() and counts[normalise_name(name)] == 1]
-            units_row = UnitsRow(path, list(map(resolve_column, [required[1], *others])), 1)
+            others = [
+                name.strip()
+                for name in header[:_MAX_SAMPLED_COLUMN_COUNT]
+                if name.strip() and counts[normalise_name(name)] == 1
+            ]
+            unit_indices = {
+                i for name in others for i in find_unit_columns([Column(name, "number")], others).values()
+            }
+            others = [name for index, name in enumerate(others) if index not in unit_indices]
+            units_row = UnitsRow(path, [Column(name, "number") for name in (required[1], *others)], 1)
             rows = units_row.apply_units(parse_table(path, content, [*required, *others]))
             for row in islice(rows, _MAX_SAMPLED_ROW_COUNT):
                 for name, value in zip(others, row.values[2:], strict=False):

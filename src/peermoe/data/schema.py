@@ -9,9 +9,10 @@ from peermoe.columns import Column, Note
 from peermoe.columns.declaration import apply_local_declarations
 from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
-from peermoe.data.bound_format import BoundFormat
+from peermoe.data.bound_format import BoundFormat, get_declarations
 from peermoe.data.notes import join_cells
 from peermoe.data.table import normalise_name
+from peermoe.data.units_row import apply_unit_cell, find_unit_columns
 from peermoe.errors import InputError
 
 JsonText = Annotated[str, msgspec.Meta(max_length=100_000)]
@@ -22,6 +23,7 @@ JsonRecord = Mapping[str, JsonValue | msgspec.Raw]
 _VALUE_DECODER: msgspec.json.Decoder[JsonValue] = msgspec.json.Decoder(JsonValue)
 _MAX_COLUMN_COUNT = 64
 _MAX_KEY_COUNT = 10_000
+_MAX_KEY_LENGTH = 300
 
 
 def check_columns(columns: Sequence[str]) -> None:
@@ -106,11 +108,19 @@ def join_records(records: Iterable[JsonRecord], note_format: NoteFormat) -> Iter
     """Yield each record's note. Other keys, such as a label, are ignored."""
     # Records nearly always have the same keys, so they are matched only when they change.
     previous_keys, matches = None, list[list[str]]()
+    columns, unit_columns = get_declarations(note_format), dict[int, int]()
     for index, record in enumerate(records):
         try:
             if (keys := tuple(record)) != previous_keys:
                 previous_keys, matches = keys, _match_keys(keys, note_format.text_columns)
+                unit_columns = (
+                    find_unit_columns(columns, [key[:_MAX_KEY_LENGTH] for key in keys]) if columns[1:] else {}
+                )
             values = [_read_value(record, match) for match in matches]
+            for position, key_index in unit_columns.items():
+                values[position] = apply_unit_cell(
+                    columns[position], values[position], _read_value(record, [keys[key_index]])
+                )
         except InputError as error:
             raise InputError(f"records[{index}] {error}") from None
         yield join_cells(note_format, values)

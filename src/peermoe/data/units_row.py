@@ -1,5 +1,6 @@
-"""Checks the row of units beside a header against the columns' declarations, and applies it."""
+"""Checks the row of units beside a header against the declarations, and applies it or a column of units."""
 
+import functools
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -19,6 +20,7 @@ from peermoe.columns.quantities import TIME_UNITS
 from peermoe.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
 from peermoe.data.auxiliary_rows import is_totals_row
 from peermoe.data.row import Row
+from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
 from peermoe.text import normalise_text
 from peermoe.text.vocabulary import find_word_kind
@@ -107,6 +109,36 @@ def _has_number(cells: Sequence[str]) -> bool:
     return any(_NUMBER_START_PATTERN.match(cell.strip()) and not _is_unit_cell(cell) for cell in cells)
 
 
+def find_unit_columns(columns: Sequence[Column], header: Sequence[str]) -> dict[int, int]:
+    """Map an index of `columns` to the index in `header` of its column of units, such as `troponin_unit`."""
+    declared = {normalise_name(column.name) for column in columns}
+    indices = {
+        match[1]: index
+        for index, name in enumerate(map(normalise_name, header))
+        if name not in declared and (match := re.fullmatch(r"(.+?)(?:value)?(?:units?|uom)", name))
+    }
+    return {
+        index: indices[name]
+        for index, column in enumerate(columns)
+        if column.has_numbers
+        and (_requires_unit(column) or not column.is_migrated)
+        and (name := normalise_name(column.name).removesuffix("value")) in indices
+    }
+
+
+@functools.lru_cache(maxsize=1 << 12)
+def _select_unit(column: Column, cell: str) -> str:
+    unit = _parse_unit(column, cell)
+    # No unit starts with `?`, so the value reports `incompatible_unit`.
+    return "?" if unit is None else unit
+
+
+def apply_unit_cell(column: Column, value: str, cell: str) -> str:
+    """Return `value` with the unit in `cell`, from the same row."""
+    unit = _select_unit(column, cell[:_MAX_DESCRIPTION_LENGTH])
+    return insert_unit(column.name, value, unit) if unit else value
+
+
 class UnitsRow:
     """Applies the units in the row before or after a header to the numbers below, and drops the latter."""
 
@@ -114,6 +146,8 @@ class UnitsRow:
         """`columns[0]` is the free text, which a row's values have at `text_index`."""
         self._path, self._text_index = path, text_index
         self._columns = dict(enumerate(columns[1:], text_index + 1))
+        self._declarations = columns
+        self._unit_columns: dict[int, int] | None = None
         self._units: dict[int, str] = {}
         # Whether the last header had no row of units. It may start another page, or another export.
         self._are_units_inherited = False
@@ -132,9 +166,20 @@ class UnitsRow:
                 self._units = self._units if self._are_units_inherited else units
                 if is_units_row:
                     continue
+            if row.values:
+                self._apply_unit_columns(row)
             for index, unit in self._units.items() if row.values else ():
                 row.values[index] = self._add_unit(row, index, unit)
             yield row
+
+    def _apply_unit_columns(self, row: Row) -> None:
+        if self._unit_columns is None:
+            self._unit_columns = find_unit_columns(self._declarations, row.header)
+        for index, unit_index in self._unit_columns.items():
+            position = index + self._text_index
+            row.values[position] = apply_unit_cell(
+                self._declarations[index], row.values[position], row.cells[unit_index]
+            )
 
     def _is_units_row(self, row: Row) -> bool:
         """A visit may have only an identifier, or only a word such as `adult`."""
