@@ -14,6 +14,7 @@ from torch import Tensor, nn
 from peermoe.model.pytorch import Declaration, TorchModel, TrainedTensors
 
 ENCODER = "sentence-transformers/all-MiniLM-L6-v2"
+transformers.logging.disable_progress_bar()
 
 
 class Classifier(nn.Module):

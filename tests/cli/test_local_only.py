@@ -24,6 +24,7 @@ def test_network_is_compared_with_training_on_one_clinic(start_cluster):
     local = result["local_only"]
     commonest_count = max(map(sum, result["confusion_matrix"]))
     assert local["evaluation"]["accuracy"] * result["note_count"] > commonest_count
+    assert 0 < local["constant_accuracy"] < local["evaluation"]["accuracy"]
     assert local["round"] in (5, 10, 12)
     gain = (result["accuracy"] - local["evaluation"]["accuracy"]) * result["note_count"]
     assert local["only_network_count"] - local["only_local_count"] == pytest.approx(gain)

@@ -127,6 +127,10 @@ def evaluate_model(
         urgent = options.parse_labels(urgent_labels) if urgent_labels else None
         evaluate_fleet(api, release, urgent, timeout_s, as_json)
         return
+    if is_local_only and source.model_file:
+        raise InputError(
+            "--local-only trains on a clinic's notes, so it needs --config or --cluster, not --model-file"
+        )
     clinic_config = (
         find_clinic_config(source.config, source.cluster, source.clinic) if is_local_only else None
     )

@@ -29,6 +29,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     # The scored round with the highest accuracy. Choosing it on the test notes favours local-only training.
     round: int
     evaluation: Evaluation
+    # Of always answering the commonest label of the training notes.
+    constant_accuracy: float
     # The test notes that only one of the two models labels correctly.
     only_network_count: int
     only_local_count: int
@@ -44,6 +46,7 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
             *([] if under_triage is None else [f"Under-triage       {under_triage:.1%}"]),
             f"Correct only with the network: {self.only_network_count} notes; only without it: "
             f"{self.only_local_count} (sign test, p = {self.p_value:.2g})",
+            f"Always answering this clinic's commonest label scores {self.constant_accuracy:.1%}.",
         ]
 
 
@@ -80,6 +83,7 @@ def compare_with_local_only(
         training_note_count=len(notes.texts),
         round=best_round,
         evaluation=evaluate_predictions(candidates[best_round], test.label_indices, urgent_indices),
+        constant_accuracy=float((labels == np.bincount(notes.label_indices, minlength=1).argmax()).mean()),
         only_network_count=only_network_count,
         only_local_count=only_local_count,
         p_value=compute_sign_test(only_network_count, only_local_count),
