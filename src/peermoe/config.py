@@ -67,6 +67,8 @@ class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     columns: tuple[str, ...] = ()
     # Identifies a visit, whose newest row replaces earlier ones. By default a column such as `visit_id`.
     id_column: str | None = None
+    # `COLUMN=SOURCE` for each column that FHIR files keep elsewhere than by default. See docs/fhir.md.
+    fhir_sources: tuple[str, ...] = ()
 
 
 class RoundConfig(Section, frozen=True, kw_only=True):

@@ -48,6 +48,7 @@ def start_cluster(
     column: options.ColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     id_column: options.IdColumnOption = None,
+    fhir_source: options.FhirSourceOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
     conditions: Conditions,
@@ -66,7 +67,9 @@ def start_cluster(
         model_overrides=options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary
         ),
-        note_format=options.create_note_format(text_column, label_column, file_encoding, id_column=id_column),
+        note_format=options.create_note_format(
+            text_column, label_column, file_encoding, id_column=id_column, fhir_sources=fhir_source
+        ),
         text_columns=text_column or (),
         declarations=column or (),
         rounds=options.create_round_config(rounds, round_interval, round_deadline, matching),

@@ -80,6 +80,7 @@ def check_data(
     column: options.ColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     id_column: options.IdColumnOption = None,
+    fhir_source: options.FhirSourceOption = None,
     labels: options.LabelsOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
 ) -> None:
@@ -88,7 +89,9 @@ def check_data(
     directories = _list_clinic_directories(path) if path.is_dir() else []
     paths = [file for directory in directories for file in list_exports(directory)] if directories else [path]
     text_name = find_text_column(text_column or (), column or ())
-    note_format = options.create_note_format([text_name], label_column, file_encoding, id_column=id_column)
+    note_format = options.create_note_format(
+        [text_name], label_column, file_encoding, id_column=id_column, fhir_sources=fhir_source
+    )
     samples = sample_columns(paths, note_format)
     proposals = propose_columns(text_column or (), column or (), samples)
     note_format = bind_columns(note_format, [proposal.column for proposal in proposals])

@@ -342,6 +342,7 @@ def join_as_clinic(
     column: options.LocalColumnOption = None,
     label_column: options.LabelColumnOption = "label",
     id_column: options.IdColumnOption = None,
+    fhir_source: options.FhirSourceOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
     from_export: Annotated[
         Path | None, typer.Option(metavar="FILE", help="The export given to `init`. One clinic supplies it.")
@@ -358,7 +359,7 @@ def join_as_clinic(
         api_port=api_port,
         link=LinkConfig(uplink_mbps=uplink_mbps, downlink_mbps=downlink_mbps, enforce=cap_bandwidth),
         notes=options.create_note_format(
-            text_column, label_column, file_encoding, column, id_column=id_column
+            text_column, label_column, file_encoding, column, id_column=id_column, fhir_sources=fhir_source
         ),
         has_explicit_columns=bool(text_column),
         data_directory=data.absolute() if data else None,

@@ -35,7 +35,9 @@ def _read_test_notes(source: ModelSource, labels: Sequence[str], note_format: No
     )
     if node_config is None or node_config.data_directory is None:
         raise InputError("give the labelled notes in --input FILE")
-    note_format = msgspec.structs.replace(note_format, id_column=node_config.notes.id_column)
+    note_format = msgspec.structs.replace(
+        note_format, id_column=node_config.notes.id_column, fhir_sources=node_config.notes.fhir_sources
+    )
     if (notes := check_exports(node_config.data_directory, labels, note_format).test) is None:
         raise InputError(f"{node_config.data_directory} has no test.csv; give labelled notes in --input FILE")
     return notes

@@ -102,6 +102,10 @@ IdColumnOption = Annotated[
         help="The visit's identifier. Its newest row replaces earlier ones.", show_default="such as visit_id"
     ),
 ]
+FhirSourceOption = Annotated[
+    list[str] | None,
+    typer.Option(metavar="COLUMN=SOURCE", help="Where FHIR files keep a column's values. Repeatable."),
+]
 FileEncodingOption = Annotated[str, typer.Option(help="The exports' character encoding.")]
 DiskLimitOption = Annotated[
     float | None, typer.Option(callback=require_positive, help="A clinic's limit on stored blobs.")
@@ -216,9 +220,15 @@ def create_note_format(
     encoding: str,
     columns: Sequence[str] | None = None,
     id_column: str | None = None,
+    fhir_sources: Sequence[str] | None = None,
 ) -> NoteFormat:
     return NoteFormat(
-        tuple(text_columns or ["text"]), label_column, encoding, tuple(columns or ()), id_column
+        tuple(text_columns or ["text"]),
+        label_column,
+        encoding,
+        tuple(columns or ()),
+        id_column,
+        fhir_sources=tuple(fhir_sources or ()),
     )
 
 

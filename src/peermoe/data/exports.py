@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from peermoe.config import NoteFormat
 from peermoe.data.chronology import AmbiguousOrderError, resolve_field_order, sort_rows
 from peermoe.data.duplicates import DATE_COLUMN, Keys, VisitKeys, find_duplicates, find_test_notes
+from peermoe.data.fhir.encounters import EncounterTable
+from peermoe.data.fhir.reader import FHIR_SUFFIX, ResourceFile, ResourceReader
 from peermoe.data.note_store import LazySequence
 from peermoe.data.notes import NoteReader, Notes
 from peermoe.data.replacements import ReusedIdentifierError, VisitIndex, sort_exports
@@ -32,11 +34,11 @@ UNTERMINATED_DEBOUNCE_SECONDS = 30.0
 # A failed file is read again even if it is unchanged, because an I/O error may be transient.
 RETRY_SECONDS = 2 * UNTERMINATED_DEBOUNCE_SECONDS
 
-_EXPORT_SUFFIXES = (".csv", ".tsv", ".tab", ".txt", *WORKBOOK_SUFFIXES)
+_EXPORT_SUFFIXES = (".csv", ".tsv", ".tab", ".txt", FHIR_SUFFIX, *WORKBOOK_SUFFIXES)
 # Formats that may hold notes and cannot be read. Such a file is reported, so that it is not missed.
 _UNSUPPORTED_SUFFIXES = (
     *(".xls", ".xlsb", ".ods", ".numbers", ".json", ".jsonl", ".xml", ".parquet", ".dat"),
-    *(".zip", ".gz", ".7z", ".pdf", ".docx", ".rtf", ".sav", ".dta", ".sas7bdat", ".ndjson", ".hl7"),
+    *(".zip", ".gz", ".7z", ".pdf", ".docx", ".rtf", ".sav", ".dta", ".sas7bdat", ".hl7"),
 )
 # Hidden files, office lock files, documentation, and files that are still being written.
 _IGNORED_NAME_PATTERN = re.compile(
@@ -72,7 +74,7 @@ class ExportSnapshot:
 
 @dataclass
 class _ExportFile:
-    reader: NoteReader
+    reader: NoteReader | ResourceReader
     fingerprint: tuple[int, ...] = ()
     # By this machine's clock, and by the file system's.
     changed_at: float = 0.0
@@ -107,7 +109,7 @@ def _describe_unread_entries(directory: Path) -> list[str]:
     """Name each subdirectory, and each file that `list_exports` omits."""
     with suppress(OSError), os.scandir(directory) as entries:
         return sorted(
-            f"{entry.path} is not read; expected .csv, .tsv, .txt or .xlsx files directly in {directory}"
+            f"{entry.path} is not read; expected .csv, .tsv, .txt, .xlsx or .ndjson files in {directory}"
             for entry in entries
             if not (
                 _IGNORED_NAME_PATTERN.match(entry.name) or (_is_export_name(entry.name) and entry.is_file())
@@ -153,6 +155,20 @@ def _describe_unsupported_file(path: Path) -> str | None:
     if path.suffix.lower() not in _UNSUPPORTED_SUFFIXES:
         return None
     return f"{path} is not read, because {path.suffix} is not supported; save it as .csv or .xlsx, or move it"
+
+
+def _create_reader(path: Path, labels: Sequence[str], note_format: NoteFormat) -> NoteReader | ResourceReader:
+    is_fhir = path.suffix.lower() == FHIR_SUFFIX
+    return ResourceReader(path, note_format) if is_fhir else NoteReader(path, labels, note_format)
+
+
+def _create_encounter_tables(
+    directory: Path, labels: Sequence[str], note_format: NoteFormat
+) -> list[EncounterTable]:
+    """One for the training files, and one for the test files."""
+    return [
+        EncounterTable(directory / f"{name}{FHIR_SUFFIX}", labels, note_format) for name in ("*", "*test*")
+    ]
 
 
 class _NoteSelection:
@@ -236,12 +252,27 @@ def _build_snapshot(
     files: dict[Path, Notes],
     modified_times: Mapping[Path, int],
     note_format: NoteFormat,
+    tables: Sequence[EncounterTable],
     errors: list[str],
     unread_entries: Sequence[str],
+    on_progress: ProgressCallback = ignore_progress,
 ) -> ExportSnapshot:
-    errors = errors + [problem for notes in files.values() for problem in notes.problems]
     notices, is_id_declared = list(unread_entries), bool(note_format.id_column)
-    paths = sort_exports({path: modified_times[path] for path in files})
+    files = {path: files[path] for path in sort_exports({path: modified_times[path] for path in files})}
+    paths = list(files)
+    for table in tables:
+        parts = {
+            path: file
+            for path, file in files.items()
+            if isinstance(file, ResourceFile) and _is_test_file(path) == _is_test_file(table.path)
+        }
+        table.update_notes(parts, lambda: on_progress("joining FHIR resources", 0, 1))
+        if parts:
+            # The table is as new as its newest file.
+            paths[paths.index(list(parts)[-1])] = table.path
+            paths, files[table.path] = [path for path in paths if path not in parts], table.notes
+            errors, notices = errors + table.errors, notices + table.notices
+    errors = errors + [problem for path in sorted(paths) for problem in files[path].problems]
     test_files = {path: files[path] for path in paths if _is_test_file(path)}
     train_files = {path: files[path] for path in paths if path not in test_files}
     train = _NoteSelection(train_files, is_id_declared, errors, notices)
@@ -276,6 +307,7 @@ class ExportDirectory:
         self._inode: int | None = None
         self._link_inodes: LinkInodes = {}
         self._unread_entries: list[str] = []
+        self._tables = _create_encounter_tables(directory, labels, note_format)
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
         """Return all notes if anything changed since the last call. An idle call only lists the files."""
@@ -302,7 +334,13 @@ class ExportDirectory:
         files = {path: file.notes for path, file in self._files.items() if file.notes}
         modified_times = {path: file.notes_modified_at_ns for path, file in self._files.items()}
         snapshot = _build_snapshot(
-            files, modified_times, self._note_format, list(filter(None, errors)), self._unread_entries
+            files,
+            modified_times,
+            self._note_format,
+            self._tables,
+            list(filter(None, errors)),
+            self._unread_entries,
+            on_progress,
         )
         modified_at = max((file.modified_at for file in self._files.values()), default=None)
         return replace(
@@ -336,7 +374,7 @@ class ExportDirectory:
         statuses = list_exports(self._directory)
         has_changed = bool(self._files.keys() - statuses.keys())
         self._files = {
-            path: self._files.get(path) or _ExportFile(NoteReader(path, self._labels, self._note_format))
+            path: self._files.get(path) or _ExportFile(_create_reader(path, self._labels, self._note_format))
             for path in statuses
         }
         now = self._clock()
@@ -383,6 +421,8 @@ class ExportDirectory:
 
 def check_export_file(path: Path, labels: Sequence[str], note_format: NoteFormat) -> Notes:
     """Read one export as if it were alone in its directory."""
+    if path.suffix.lower() == FHIR_SUFFIX:
+        raise InputError(f"{path} has only a part of each visit; name its directory, or a CSV file")
     notes = NoteReader(path, labels, note_format).read_notes()
     problems = list(notes.problems)
     selection = _NoteSelection({path: notes}, bool(note_format.id_column), problems, problems)
@@ -398,19 +438,25 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
             if message := _describe_unsupported_file(path):
                 errors.append(message)
             else:
-                files[path] = NoteReader(path, labels, note_format).read_notes()
+                files[path] = _create_reader(path, labels, note_format).read_notes()
         except MissingHeaderError as error:
             # A text file or workbook without the columns may be something else, so it stops nothing.
             if path.suffix.lower() in (".csv", ".tsv"):
                 raise
             errors.append(str(error))
+        except InputError as error:
+            # An NDJSON file may be something else too.
+            if path.suffix.lower() != FHIR_SUFFIX:
+                raise
+            errors += [str(error)] * (str(error) not in errors)
     if all(map(_is_test_file, files)):
         message = (
             f"{directory} has no train.csv, and no other .csv, .tsv, .txt or .xlsx file of training notes"
         )
         raise InputError(". ".join([message, *errors, *unread_entries]))
     modified_times = {path: status.st_mtime_ns for path, status in statuses.items()}
-    snapshot = _build_snapshot(files, modified_times, note_format, errors, unread_entries)
+    tables = _create_encounter_tables(directory, labels, note_format)
+    snapshot = _build_snapshot(files, modified_times, note_format, tables, errors, unread_entries)
     if snapshot.train.skipped_row_count and not snapshot.train.texts:
         raise InputError(
             f"{directory}: none of the {snapshot.train.skipped_row_count} training rows has both text in "

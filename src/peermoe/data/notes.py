@@ -109,7 +109,7 @@ def index_labels(labels: Sequence[str]) -> dict[str, int]:
     return indices
 
 
-def _create_label_parser(labels: Sequence[str]) -> Callable[[str], int | None]:
+def create_label_parser(labels: Sequence[str]) -> Callable[[str], int | None]:
     """The parser returns a label's index, None for a missing label, and -1 for an unknown one."""
     indices = dict.fromkeys(_MISSING_LABELS) | index_labels(labels)
 
@@ -152,7 +152,7 @@ def _list_columns(note_format: NoteFormat) -> list[str]:
     return [note_format.label_column, *note_format.text_columns]
 
 
-def _report_invalid_rows(path: Path, problem: str, row_numbers: Sequence[int], note_count: int) -> str:
+def report_invalid_rows(path: Path, problem: str, row_numbers: Sequence[int], note_count: int) -> str:
     """Return the report of a few invalid rows, of which the first has `problem`. Raises if there are many."""
     invalid_count, row_count = len(row_numbers), len(row_numbers) + note_count
     message = f"{path}, row {row_numbers[0]}: {problem}"
@@ -172,7 +172,7 @@ class _NoteParser:
         self._path = path
         self._labels = labels
         self._note_format = note_format
-        self._parse_label = parse_label = _create_label_parser(labels)
+        self._parse_label = parse_label = create_label_parser(labels)
         columns = _list_columns(note_format)
         self._table = TableParser(
             path, columns, lambda values: parse_label(values[0]) not in (None, -1), text_index=1
@@ -231,7 +231,7 @@ class _NoteParser:
         note_count, problems = len(self._notes), []
         if self._first_problem:
             problems.append(
-                _report_invalid_rows(self._path, self._first_problem, self._invalid_row_numbers, note_count)
+                report_invalid_rows(self._path, self._first_problem, self._invalid_row_numbers, note_count)
             )
         problems += self._report_unusable_columns()
         if self._note_format.id_column and self._visit_id_column.name == "":
@@ -268,10 +268,18 @@ class _NoteParser:
         ]
 
 
-def parse_notes(path: Path, content: str, labels: Sequence[str], note_format: NoteFormat) -> Notes:
+def parse_notes(
+    path: Path,
+    content: str,
+    labels: Sequence[str],
+    note_format: NoteFormat,
+    report_progress: Callable[[], None] = lambda: None,
+) -> Notes:
     parser = _NoteParser(path, labels, note_format)
-    parser.add_text(content)
-    return parser.build_notes(lambda: None)
+    for start in range(0, len(content), _PARSE_CHUNK_BYTES):
+        parser.add_text(content[start : start + _PARSE_CHUNK_BYTES])
+        report_progress()
+    return parser.build_notes(report_progress)
 
 
 @dataclass

@@ -1,0 +1,169 @@
+"""Joins the current resources of several files into one row for each encounter."""
+
+import csv
+import io
+import re
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+from typing import Final
+
+from peermoe.config import NoteFormat
+from peermoe.data.bound_format import get_declarations
+from peermoe.data.fhir.mapping import BIRTH_DATE, ColumnSources, map_columns
+from peermoe.data.fhir.reader import ResourceFile
+from peermoe.data.fhir.resources import Resource, Value, parse_time
+from peermoe.data.notes import Notes, create_label_parser, parse_notes
+from peermoe.errors import InputError
+from peermoe.text import normalise_text
+
+# LOINC's answers for the Emergency Severity Index.
+_ESI_LEVELS: Final = {
+    "LA21567-5": "1",
+    "LA21752-3": "2",
+    "LA21753-1": "3",
+    "LA21754-9": "4",
+    "LA21755-6": "5",
+}
+# Younger patients' ages are in days.
+_MIN_AGE_YEARS: Final = 2
+
+
+def _supersedes(resource: Resource, earlier: Resource) -> bool:
+    """`earlier` is from an older file. A deletion stands unless both state that it was undone later."""
+    if resource.updated_at is None or earlier.updated_at is None:
+        return not earlier.is_removed
+    return resource.updated_at > earlier.updated_at or (
+        resource.updated_at == earlier.updated_at and not earlier.is_removed
+    )
+
+
+def _format_age(birth_date: str, encounter: Resource) -> str:
+    with suppress(ValueError):
+        start, birth = parse_time(encounter.start).date(), parse_time(birth_date).date()
+        years = start.year - birth.year - ((start.month, start.day) < (birth.month, birth.day))
+        # A year or a month of birth gives no age in days.
+        has_day = len(birth_date) >= len("YYYY-MM-DD")
+        return f"{(start - birth).days} days" if years < _MIN_AGE_YEARS and has_day else f"{years} years"
+    return ""
+
+
+class EncounterTable:
+    """Holds the last valid notes of one set of files."""
+
+    def __init__(self, path: Path, labels: Sequence[str], note_format: NoteFormat) -> None:
+        """`path` names the table in messages."""
+        self.path, self._labels, self._note_format = path, labels, note_format
+        self._files: Mapping[Path, ResourceFile] = {}
+        self._parse_label = create_label_parser(labels)
+        self.notes = Notes([], [])
+        self.errors: list[str] = []
+        self.notices: list[str] = []
+
+    def update_notes(self, files: Mapping[Path, ResourceFile], report_progress: Callable[[], None]) -> None:
+        """`files` are oldest first."""
+        if [(path, id(file)) for path, file in files.items()] == [(p, id(f)) for p, f in self._files.items()]:
+            return
+        self._files, self.errors = files, [problem for file in files.values() for problem in file.problems]
+        current: dict[str, tuple[Path, Resource]] = {}
+        for path, file in files.items():
+            for resource in file.resources:
+                if resource.key not in current or _supersedes(resource, current[resource.key][1]):
+                    current[resource.key] = path, resource
+            report_progress()
+        resources = {key: resource for key, (_, resource) in current.items()}
+        encounters = [
+            resource
+            for key, resource in resources.items()
+            if key.startswith("Encounter/")
+            and resource.values
+            and not _is_removed(resources.get(resource.parent))
+        ]
+        self.notices = self._describe_unused_resources(current)
+
+        def locate_row(match: re.Match[str]) -> str:
+            path, encounter = current[encounters[int(match[1]) - 2].key]
+            return f"{path}, row {encounter.line_number}"
+
+        content = self._format_table(encounters, resources, report_progress)
+        try:
+            self.notes = parse_notes(self.path, content, self._labels, self._note_format, report_progress)
+            problems, self.notes = self.notes.problems, replace(self.notes, problems=[])
+        except InputError as error:
+            problems = [str(error)]
+        # The table's row numbers mean nothing to a user.
+        located = (
+            re.sub(rf"{re.escape(str(self.path))}, row (?!1\b)(\d+)", locate_row, item) for item in problems
+        )
+        self.errors += [re.sub(r" rows: [\d, .]+\)$", " rows)", problem) for problem in located]
+
+    def _describe_unused_resources(self, current: Mapping[str, tuple[Path, Resource]]) -> list[str]:
+        notices = [
+            f"{path} is not used, because none of its resources is a source of a column"
+            for path, file in self._files.items()
+            if not any(resource.values or resource.is_removed for resource in file.resources)
+        ]
+        orphan_counts = Counter(
+            path
+            for key, (path, resource) in current.items()
+            if resource.values
+            and not key.startswith(("Encounter/", "Patient/"))
+            and resource.parent not in current
+        )
+        return notices + [
+            f"{path}: {count} resources are not used, because no file has their Encounter"
+            for path, count in orphan_counts.items()
+        ]
+
+    def _format_table(
+        self,
+        encounters: Sequence[Resource],
+        resources: Mapping[str, Resource],
+        report_progress: Callable[[], None],
+    ) -> str:
+        children: dict[str, list[Resource]] = {}
+        for resource in resources.values():
+            if resource.values:
+                children.setdefault(resource.parent, []).append(resource)
+        columns = map_columns(self._note_format)
+        types = [column.type for column in get_declarations(self._note_format)]
+        content = io.StringIO(newline="")
+        writer = csv.writer(content, quoting=csv.QUOTE_ALL)
+        writer.writerow(
+            [self._note_format.id_column or "encounter_id", "visit_date", *(c.name for c in columns)]
+        )
+        for encounter in encounters:
+            patient = [resources[encounter.parent]] if encounter.parent in resources else []
+            related = sorted([encounter, *patient, *children.get(encounter.key, ())], key=_get_times)
+            # A corrected label or note is the latest. A measurement at triage is the earliest.
+            label, text = (_select_value(column, related[::-1], encounter) for column in columns[:2])
+            cells = [self._format_label(label), text.text]
+            for column, column_type in zip(columns[2:], types[1:], strict=True):
+                value = _select_value(column, related, encounter)
+                cells.append("; ".join(value.codes) if column_type == "code" and value.codes else value.text)
+            # Normalised text has one line, so each row has one too.
+            writer.writerow(map(normalise_text, [encounter.key.partition("/")[2], encounter.start, *cells]))
+            report_progress()
+        return content.getvalue()
+
+    def _format_label(self, value: Value) -> str:
+        codes = (_ESI_LEVELS.get(code, code) for code in value.codes)
+        return next((code for code in codes if self._parse_label(code) not in (None, -1)), value.text)
+
+
+def _is_removed(resource: Resource | None) -> bool:
+    return resource is not None and resource.is_removed
+
+
+def _get_times(resource: Resource) -> tuple[float, float]:
+    return resource.effective_at or 0, resource.updated_at or 0
+
+
+def _select_value(column: ColumnSources, resources: Sequence[Resource], encounter: Resource) -> Value:
+    for source in column.sources:
+        for name, value in (item for resource in resources for item in resource.values):
+            if name == source:
+                return Value(_format_age(value.text, encounter)) if source == BIRTH_DATE else value
+    return Value("")
