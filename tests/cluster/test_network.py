@@ -14,7 +14,7 @@ def test_option_that_an_earlier_release_lacked_is_a_mismatch_only_if_it_is_given
     del genesis.model.options["reveal_single_note_terms"]
     write_genesis(files.genesis_file, genesis)
     stored = StoredNetwork(settings=ModelSettings(), witness_hosts={})
-    options = SimpleNamespace(state_directory=tmp_path, clinics=[])
+    options = SimpleNamespace(state_directory=tmp_path, clinics=[], declarations=(), text_columns=())
 
     check_resumption(files, stored, ModelSettings(options={"bigrams": True}), options)
     for name, value in (("bigrams", False), ("reveal_single_note_terms", True)):

@@ -150,7 +150,11 @@ def _create_model(spec: ModelSpec, factory: str | None) -> Model:
         )
     else:
         return builtin.create_model(spec) if spec.name == BUILTIN_MODEL else synthetic.SyntheticModel(spec)
-    if mismatch := describe_spec_mismatch(spec, _add_fingerprint(model) if spec.fingerprint else model.spec):
+    actual = _add_fingerprint(model) if spec.fingerprint else model.spec
+    mismatch = describe_spec_mismatch(spec, actual)
+    if not mismatch and spec.fingerprint and not actual.fingerprint:
+        mismatch = "its code fails on texts and weights that the network's code answers"
+    if mismatch:
         raise InputError(f"model {factory!r} is not the expected model: {mismatch}")
     return InlineModel(model) if model.spec.frozen_shapes and not spec.frozen_shapes else model
 
@@ -183,8 +187,6 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
     code_mismatch = None
     if expected.fingerprint and actual.fingerprint:
         code_mismatch = describe_code_mismatch(expected.fingerprint, actual.fingerprint)
-    elif expected.fingerprint and not expected.fingerprint.input_digest and expected.fingerprint.outputs:
-        code_mismatch = "its code fails on texts and weights that the network's code answers"
     actual = msgspec.structs.replace(actual, fingerprint=expected.fingerprint)
     # The round trip makes lists and tuples equal.
     expected_fields, actual_fields = (
