@@ -26,7 +26,7 @@ from peermoe.ledger.batch import (
     encode_payload,
 )
 from peermoe.ledger.lease import LeaseView, LeaseVotes, WorkStall
-from peermoe.ledger.records import EpochStarted, NetworkCreated, Record, RoundOpened
+from peermoe.ledger.records import EpochStarted, NetworkCreated, NodeRevoked, Record, RoundOpened
 from peermoe.ledger.recovery import Recovery, count_majority
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
@@ -60,6 +60,11 @@ _MAX_LISTED_COUNT = 10
 _IP_BYTES_RATIO = 1.08
 # Until the ledger runs, a witness without a vote keeps its connection this long against another key.
 _KEY_TURN_S = 15.0
+
+
+def _list_revoked_clinic_keys(entries: list[tuple[Batch, NumberedRecords, bool]]) -> set[str]:
+    revocations = (item for _, records, _ in entries for _, item in records if isinstance(item, NodeRevoked))
+    return {key for record in revocations if record.role == "clinic" for key in record.keys}
 
 
 def _is_other_key(state: LedgerState, name: str, key: str) -> bool:
@@ -339,7 +344,8 @@ class LedgerDriver:
             recovery = await self._acquire_epoch(replica)
             assert recovery.adopted
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
-            self._endpoint.revoke_keys(state.revoked_keys)
+            # A refused clinic reports that it has left, so its revocation must be committed first.
+            self._endpoint.revoke_keys(state.revoked_keys - _list_revoked_clinic_keys(unarchived))
             last_batch = recovery.adopted[-1]
             adopted_log = state, (last_batch.epoch, last_batch.index)
             self._adopted_log = adopted_log
@@ -373,6 +379,7 @@ class LedgerDriver:
             state.apply_record(record)
             with contextlib.suppress(FencedError):
                 await self.commit_records([record], state)
+                self._endpoint.revoke_keys(state.revoked_keys)
                 self._is_starting, self._adopted_log = False, None
                 asyncio.get_running_loop().call_soon(self.on_epoch_start)
                 return state
