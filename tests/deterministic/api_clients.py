@@ -6,10 +6,12 @@ import itertools
 import numpy as np
 import safetensors.numpy
 
+from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError
 from peermoe.http_api.tokens import Scope, TokenStore
+from tests.deterministic.personal_model import compute_logits
 
-_TEXTS = [f"note {index}" for index in range(6)]
+_TEXTS = ["chest pain", "fever", "cough", "headache", "fall", "rash"]
 
 
 class PredictionClient:
@@ -42,7 +44,9 @@ class PredictionClient:
                 f"P2: {key} went from {min_versions[key]} to {version}"
             )
             self._versions[key] = max(version, self._versions.get(key, 0))
-            self._check_probabilities(prediction, self._find_weights(node.name, content, expert, version))
+            self._check_probabilities(
+                node, prediction, self._find_weights(node.name, content, expert, version)
+            )
         return content
 
     def _requires_approval(self, node):
@@ -58,11 +62,18 @@ class PredictionClient:
         assert digests, f"{content['release']} is not promoted for {clinic} as version {version}"
         return self._schedule.blobs[digests[clinic, expert]]
 
-    def _check_probabilities(self, prediction, weights):
-        """The synthetic model's probabilities are the softmax of its expert's first weights."""
-        actual = list(prediction["probabilities"].values())
-        odds = np.exp(safetensors.numpy.load(weights)["weight"].flat[: len(actual)])
-        assert np.allclose(actual, odds / odds.sum(), 0, 1e-6), f"P4: {prediction} has other weights"
+    def _check_probabilities(self, node, prediction, weights):
+        """A clinic's notes never change, so the ledger's weights determine its personal parts."""
+        actual, tensor = list(prediction["probabilities"].values()), safetensors.numpy.load(weights)["weight"]
+        # A model without any merge is not fitted.
+        is_initial = compute_digest(weights) in self._schedule.genesis.initial_digests.values()
+        has_notes = node.config.data_directory is not None
+        odds = [
+            np.exp(compute_logits(tensor, is_fitted))
+            for is_fitted in (has_notes, has_notes and not is_initial)
+        ]
+        is_expected = any(np.allclose(actual, item / item.sum(), 0, 1e-6) for item in odds)
+        assert is_expected, f"P4: {prediction} of {node.name} has other weights or personal parts"
 
 
 class TokenClient:
@@ -73,8 +84,9 @@ class TokenClient:
         self._numbers = itertools.count()
         # name -> the secret, and the nodes at which it is valid
         self._tokens = {}
-        # The names whose revocation was requested, and confirmed.
-        self._requested_names, self._revoked_names = set(), set()
+        self._revoked_names = set()
+        # (node, the content of its token file)
+        self._backups = []
 
     async def create_token(self):
         coordinators = self._schedule.coordinators
@@ -85,41 +97,54 @@ class TokenClient:
         for node in nodes:
             if (await node.send_request("GET", "/v1/status")).status == 200:
                 secret = TokenStore(node.config.api.token_file).create_token(name, [Scope.MONITOR])
+                self._backups.append((node, node.copy_disk()["tokens"]))
                 if (await node.send_request("POST", "/v1/tokens/imports")).status == 200:
                     self._tokens[name] = secret, nodes
-                    node.old_images.append(node.copy_disk())
                 return
 
     async def revoke_token(self):
+        if not self._tokens.keys() - self._revoked_names:
+            await self.create_token()
         if not (names := sorted(self._tokens.keys() - self._revoked_names)):
-            return await self.create_token()
-        self._requested_names.add(name := self._random.choice(names))
-        for node in (nodes := self._tokens[name][1]):
-            if nodes is self._schedule.coordinators:
-                response = await node.send_request("POST", "/v1/tokens/revocations", {"name": name})
-            else:
-                try:
-                    TokenStore(node.config.api.token_file).revoke_token(name)
-                except InputError:
-                    return None
-                process = node.process
-                response = await node.send_request("POST", "/v1/tokens/imports")
-                response = response if node.process is process else response._replace(status=0)
-            if response.status in (200, 404):
+            return
+        nodes = self._tokens[name := self._random.choice(names)][1]
+        for node in self._random.sample(nodes, len(nodes)):
+            if await self._request_revocation(node, name):
                 self._revoked_names.add(name)
                 self._schedule.oracle.counts["revoked_tokens"] += 1
-                break
-        return None
+                await asyncio.gather(*(self._use_token(other, name) for other in nodes))
+                return
+
+    async def restore_token_file(self):
+        """A node restarts with the token file of a backup."""
+        if self._backups:
+            node, content = self._random.choice(self._backups)
+            self._schedule.call_between_steps(
+                lambda: node.start_process(node.stop_process() | {"tokens": content})
+            )
 
     async def use_tokens_repeatedly(self):
         while True:
             await asyncio.sleep(self._random.expovariate(1 / 0.3))
             if self._tokens:
-                await self.use_token(self._random.choice(sorted(self._tokens)))
+                name = self._random.choice(sorted(self._tokens))
+                await self._use_token(self._random.choice(self._tokens[name][1]), name)
 
-    async def use_token(self, name):
-        secret, nodes = self._tokens[name]
-        node, is_revoked = self._random.choice(nodes), name in self._revoked_names
+    async def _request_revocation(self, node, name):
+        """Return whether `node` has confirmed it."""
+        if node in self._schedule.coordinators:
+            return (await node.send_request("POST", "/v1/tokens/revocations", {"name": name})).status in (
+                200,
+                404,
+            )
+        try:
+            TokenStore(node.config.api.token_file).revoke_token(name)
+        except InputError:
+            return False
+        return (await node.send_request("POST", "/v1/tokens/imports")).status == 200
+
+    async def _use_token(self, node, name):
+        secret, is_revoked = self._tokens[name][0], name in self._revoked_names
         response = await node.send_request("GET", "/v1/status?confirm=false", secret=secret, timeout_s=2)
         assert not (is_revoked and response.status == 200), f"{node.name} accepts the revoked {name}"
         self._schedule.oracle.counts["token_requests"] += 1

@@ -9,10 +9,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from peermoe.clinic.api import ClinicApi
+from peermoe.clinic.model_storage import ModelStorage
 from peermoe.config import ApiConfig
 from peermoe.coordinator.api import CoordinatorApi
 from peermoe.http_api.server import create_runner
+from peermoe.model.filtering import FilteredModel
 from tests.deterministic.nodes import Clinic, Coordinator
+from tests.deterministic.observer import ObservedClinicNode
+from tests.deterministic.personal_model import PersonalModel
+from tests.deterministic.substitutes import SimulatedEnvironment
 
 ADMIN_SECRET = "admin-secret"
 _POLL_INTERVAL_S = 0.02
@@ -127,5 +132,12 @@ class HttpClinic(_HttpNode, Clinic):
         return f"key-{self.name}{suffix}"
 
     def _create_service(self):
-        self._start_server(ClinicApi(service := super()._create_service()).server)
+        storage = ModelStorage(self.config, self.genesis)
+        if self.config.data_directory:
+            storage.definition = FilteredModel(PersonalModel(self.genesis.model), self.genesis.model)
+        environment = SimulatedEnvironment(self.process, self.observer)
+        service = ObservedClinicNode(
+            self.observer, self.config, self.genesis, self.tasks, environment, storage=storage
+        )
+        self._start_server(ClinicApi(service).server)
         return service

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.witness import Append, Promise
+from tests.deterministic.journalled_bugs import JOURNALLED_BUGS
 
 
 class Mutation(NamedTuple):
@@ -256,6 +257,7 @@ MUTATIONS = {
         "lowrank",
     ),
 }
+MUTATIONS |= {name: Mutation("operator", edit.target, edit) for name, edit in JOURNALLED_BUGS.items()}
 # The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
 # product can make one stale, which only costs time.
 EXPOSING_SEEDS = {
@@ -273,6 +275,9 @@ def apply_mutation(name: str | None) -> contextlib.AbstractContextManager:
         return contextlib.nullcontext()
     mutation = MUTATIONS[name]
     original = pkgutil.resolve_name(mutation.target)
-    return mock.patch(
-        mutation.target, functools.wraps(original)(lambda *arguments: mutation.wrapper(original, *arguments))
-    )
+
+    @functools.wraps(original)
+    def call_wrapper(*arguments, **keywords):
+        return mutation.wrapper(original, *arguments, **keywords)
+
+    return mock.patch(mutation.target, call_wrapper)

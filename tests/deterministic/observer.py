@@ -100,8 +100,8 @@ class LogChecker(logging.Handler):
 
 
 class ObservedClinicNode(ClinicNode):
-    def __init__(self, observer, *arguments):
-        super().__init__(*arguments)
+    def __init__(self, observer, *arguments, **options):
+        super().__init__(*arguments, **options)
         self._observer = observer
         handlers = self.endpoint.handlers
         self.endpoint.handlers = {

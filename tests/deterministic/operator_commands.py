@@ -21,6 +21,9 @@ class OperatorCommands:
         self._oracle, self._random, self._world = schedule.oracle, schedule.random, schedule.world
         # clinic -> when its revocation or `leave` was first requested, until it is enrolled again
         self.departures = {}
+        self._enrolling_names = set()
+        # Commands interact when they name the same clinic.
+        self._frequent_name = self._random.choice(sorted(schedule.clinics))
         # When each rollback that may still commit was requested.
         self._rollback_times = []
 
@@ -66,13 +69,13 @@ class OperatorCommands:
         return name
 
     async def delete_release(self):
-        name = await self._choose_release()
+        self._oracle.requested_deletions.add(name := await self._choose_release())
         predicates = dict.fromkeys((200, "unknown_release"), lambda facts: name not in facts.releases)
         await self.run_command("DELETE", f"/v1/releases/{name}", None, predicates)
 
     async def promote_release(self):
         name, oracle = await self._choose_release(), self._oracle
-        clinics = self._random.sample(sorted(self._schedule.clinics), self._random.choice((0, 1, 1, 3)))
+        clinics = sorted({self._choose_clinic() for _ in range(self._random.choice((0, 1, 1, 3)))})
         body = {"release": name, "clinics": clinics or None}
         predicates = {"unknown_release": lambda facts: name not in facts.releases}
         response = await self.run_command("POST", "/v1/promotions", body, predicates)
@@ -91,8 +94,8 @@ class OperatorCommands:
 
     async def revoke_clinics(self):
         """Often both holders of a version at once. As `peermoe revoke`, it repeats a request that waits."""
-        holders = self._random.choice([[], *map(sorted, self._oracle.head_holders.values())])
-        names = holders or [self._random.choice(sorted(self._schedule.clinics))]
+        holders = self._random.choice(list(self._oracle.head_holders.values()))
+        names = self._random.choice((sorted(holders), [self._choose_clinic()]))
         names = [name for name in names if self._start_departure(name)]
         options = {"keep_contributions": self._random.random() < 0.5, "wait_s": 0}
         while names:
@@ -104,7 +107,7 @@ class OperatorCommands:
                 await asyncio.sleep(0.5)
 
     async def leave_network(self):
-        node = self._schedule.choose_node(self._schedule.clinics.values())
+        node = self._schedule.clinics[self._choose_clinic()]
         if self._start_departure(node.name):
             while node.name not in self._oracle.revoked:
                 if (await node.send_request("POST", "/v1/leave")).status == 200:
@@ -118,8 +121,9 @@ class OperatorCommands:
             return
         node = schedule.clinics[self._random.choice(sorted(oracle.revoked))]
         await schedule.wait_for_commands("revoke_clinics", "leave_network")
-        if self.departures.pop(node.name, None) is None:
+        if node.name in self._enrolling_names or node.name not in oracle.revoked:
             return
+        self._enrolling_names.add(node.name)
         suffix = f".{len(oracle.records)}"
         record = records.NodeEnrolled(
             name=node.name, role="clinic", key=f"key-{node.name}{suffix}", invitation=suffix
@@ -128,7 +132,7 @@ class OperatorCommands:
             schedule.call_between_steps(self._send_enrolment, record)
             await asyncio.sleep(2)
         node.replace_key(suffix)
-        schedule.call_between_steps(schedule.restart_enrolled_clinic, node)
+        schedule.call_between_steps(self._finish_enrolment, node)
 
     def check_record(self, record):
         """A command may rely only on holders that have run since it was requested."""
@@ -163,6 +167,14 @@ class OperatorCommands:
         if node and record.name not in (core := node.service.get_core()).view.state.keys["clinic"]:
             node.process.run_function(core.send_event, EnrolmentDecided((record,)))
 
+    def _finish_enrolment(self, node):
+        self._schedule.restart_enrolled_clinic(node)
+        self._enrolling_names.remove(node.name)
+        del self.departures[node.name]
+
+    def _choose_clinic(self):
+        return self._random.choice((self._frequent_name, self._random.choice(sorted(self._schedule.clinics))))
+
     async def _choose_release(self):
         names = sorted(self._oracle.facts[-1].releases)
         return (
@@ -185,12 +197,11 @@ class OperatorCommands:
         return response.content["records"]
 
     def _start_departure(self, name):
-        remaining = [
-            other
-            for other, node in self._schedule.clinics.items()
-            if node.config.listen_address and other not in {name, *self.departures, *self._oracle.revoked}
-        ]
-        if name in self.departures or name in self._oracle.revoked or len(remaining) < _MIN_INBOUND_COUNT:
+        members = self._oracle.joined_names - self.departures.keys() - self._oracle.revoked
+        inbound_count = sum(
+            bool(self._schedule.clinics[other].config.listen_address) for other in members - {name}
+        )
+        if name not in members or inbound_count < _MIN_INBOUND_COUNT:
             return False
         self.departures[name] = self._world.now
         return True

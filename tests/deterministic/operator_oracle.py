@@ -1,5 +1,6 @@
 """Extends the oracle's model of the ledger with pauses, rounds, releases, promotions and membership."""
 
+import math
 from typing import NamedTuple
 
 from peermoe.ledger import records
@@ -27,13 +28,18 @@ class OperatorOracle(Oracle):
     def __init__(self, genesis, nodes, blobs, rounds, get_time):
         super().__init__(genesis, nodes, blobs)
         self.facts = [LedgerFacts(False, 0, frozenset(), frozenset())]
-        self.requested_rounds = set()
+        self.requested_rounds, self.joined_names = set(), set()
         # clinic -> its promotions, oldest first; when the first was committed; when it first adopted one
         self.promotions = {name: [] for name in nodes}
         self.promoted_at, self.adopted_at = {}, {}
         # Called with each record, before it changes this model.
         self.on_record = lambda _: None
+        # The releases whose deletion the operator has requested.
+        self.requested_deletions = set()
         self._rounds, self._get_time = rounds, get_time
+        # The shared parts' last rollback, and when a rollback was committed if no round has opened since.
+        self._min_shared_version, self._rolled_back_at = 0, math.inf
+        self._min_checkpoint_count = 0
         self._is_paused, self._opened = False, None
         # name -> `Promotion.digests`
         self._releases = {}
@@ -68,6 +74,8 @@ class OperatorOracle(Oracle):
                 self._check_opening(record)
             case records.RoundClosed():
                 self._closing_sequences[record.round] = sequence
+                kept_count = self._rounds.checkpoint_days + bool(self._rounds.checkpoint_days)
+                self._min_checkpoint_count = min(kept_count, self._count_checkpoints())
             case records.VersionCommitted() | records.VersionRolledBack():
                 self._version_sequences[record.expert, record.version] = sequence
                 is_idle = self._is_paused and self.round == self.facts[-1].round
@@ -85,6 +93,13 @@ class OperatorOracle(Oracle):
                 promoted = {items[-1].release for items in self.promotions.values() if items}
                 assert record.name not in promoted, f"the promoted release {record.name} is deleted"
                 del self._releases[record.name]
+                is_due = (
+                    record.name in self.requested_deletions
+                    or self._count_checkpoints() >= self._min_checkpoint_count
+                )
+                assert is_due, f"the checkpoint {record.name} expires early"
+            case records.ClinicsMoved() if not self.revoked.issuperset(record.clinics):
+                assert self._get_time() <= self._rolled_back_at, f"{record} was proposed before a rollback"
             case records.ReleasePromoted():
                 for name in record.clinics or self._nodes:
                     self.promotions[name].append(
@@ -95,23 +110,36 @@ class OperatorOracle(Oracle):
                 self.adopted_at.setdefault(record.clinic, self._get_time())
             case records.NodeRevoked():
                 self._revoked_keys.update(record.keys)
-                self.assignments = {
-                    key: item for key, item in self.assignments.items() if key[0] != record.name
-                }
             case records.NodeEnrolled():
                 self.revoked.discard(record.name)
             case records.ClinicJoined():
                 assert record.key not in self._revoked_keys, f"{record} has a revoked key"
+                self.joined_names.add(record.clinic)
             case records.ContributionSaved():
                 assert record.clinic not in self.revoked, f"{record} is from a revoked clinic"
+                self._check_shared_version(record)
+        if isinstance(record, records.VersionRolledBack):
+            self._min_shared_version = record.version if record.expert == SHARED else self._min_shared_version
+            self._rolled_back_at = self._get_time() if record.is_after_round else math.inf
         round_number = self._opened.round if self._opened else 0
         self.facts.append(
             LedgerFacts(self._is_paused, round_number, frozenset(self._releases), frozenset(self.revoked))
         )
+
+    def _count_checkpoints(self):
+        promoted = {items[-1].release for items in self.promotions.values() if items}
+        return sum(name.startswith("daily-") for name in self._releases.keys() - promoted)
+
+    def _check_shared_version(self, saved):
+        """Only the author knows the shared parts with which it has trained."""
+        for submission in self._nodes[saved.clinic].service.author.core.submissions:
+            version = submission.declaration.shared_version
+            if submission.pin.digest == saved.digest and version is not None:
+                assert version >= self._min_shared_version, f"{saved} is from withdrawn shared parts"
 
     def _check_opening(self, record):
         assert not self._is_paused, f"{record} during a pause"
         if self._opened and record.round not in self.requested_rounds:
             elapsed_s = record.opened_at - self._opened.opened_at
             assert elapsed_s >= self._rounds.interval_s - 1e-6, f"{record} follows after only {elapsed_s} s"
-        self._opened = record
+        self._opened, self._rolled_back_at = record, math.inf

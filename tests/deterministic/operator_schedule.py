@@ -17,6 +17,7 @@ from tests.deterministic.nodes import COORDINATOR_NAMES
 from tests.deterministic.observer import Observer
 from tests.deterministic.operator_commands import OperatorCommands
 from tests.deterministic.operator_oracle import OperatorOracle
+from tests.deterministic.personal_model import write_exports
 from tests.deterministic.runtime import Process, World
 from tests.deterministic.substitutes import RandomMatcher
 from tests.deterministic.system_schedule import STEP_NAMES, SystemSchedule, Variant, run_nodes
@@ -38,7 +39,7 @@ COMMAND_GROUPS = (
     ("create_release", "delete_release", "promote_release", "promote_release"),
     ("roll_back_to_round", "roll_back_to_release"),
     ("revoke_clinics", "leave_network", "enrol_clinic", "enrol_clinic"),
-    ("create_token", "revoke_token"),
+    ("create_token", "revoke_token", "revoke_token", "restore_token_file"),
 )
 HOUR_S, DAY_S = 3600.0, 86_400.0
 _CONVERGENCE_TIMEOUT_S = 300.0
@@ -54,13 +55,17 @@ class Settings:
         self.max_staleness = choose((1, 2, 8))
         self.retained_versions = generator.randint(0, self.max_staleness)
         self.interval_s, self.deadline_s = choose((0.0, 2.0, HOUR_S)), choose((None, 2.0, 8.0))
-        self.checkpoint_days = choose((0, 1, 30))
+        self.checkpoint_days = choose((0, 1, 30, 30))
+        self.standby_checkpoint_days = choose((self.checkpoint_days, min(self.checkpoint_days, 1)))
         # In experts' sizes, on every inbound clinic.
-        self.disk_limit = choose((None, None, 60, 120))
+        self.disk_limit = choose((None, None, 12, 24))
         self.has_standby, self.change_share = choose((True, True, False)), choose((0.0, 0.3, 0.5))
         self.max_latency_s, self.slow_share = choose((0.0, 0.02)), choose((0.0, 0.02, 0.1))
+        self.personalised_share = choose((0.0, 0.5, 1.0))
+        # When the last clinic without a witness first runs.
+        self.late_start_s = choose((0.0, generator.uniform(5, 25)))
         self.fault_names = generator.sample(FAULT_NAMES, generator.randint(2, 5))
-        groups = generator.sample(COMMAND_GROUPS, generator.randint(1, 3))
+        groups = generator.sample(COMMAND_GROUPS, generator.randint(1, 4))
         self.command_names = [name for group in groups for name in group]
         self.duration_s, self.mean_gap_s = generator.uniform(15, 40), choose((0.4, 1.0))
 
@@ -79,7 +84,7 @@ class OperatorSchedule(SystemSchedule):
         rounds = RoundConfig(
             interval_s=settings.interval_s,
             deadline_s=settings.deadline_s,
-            minimum_clinics=settings.clinic_count,
+            minimum_clinics=settings.clinic_count - 1,
             start_timeout_s=10,
             checkpoint_days=settings.checkpoint_days,
         )
@@ -107,6 +112,8 @@ class OperatorSchedule(SystemSchedule):
         self._deferred_calls = deque()
         # When the wall clocks were set a day ahead.
         self._step_times = []
+        # Whether the disk limits have ever shrunk the retention window to nothing.
+        self._has_empty_window = False
         # The day on which the last round opened, and that of the last daily checkpoint.
         self._opening_day = self._checkpoint_day = 0
 
@@ -143,6 +150,9 @@ class OperatorSchedule(SystemSchedule):
                 and settings.disk_limit * ModelLayout(genesis.model).expert.file_size / 1e6
             )
             node.config = replace(node.config, round_interval_s=rounds.interval_s, disk_limit_mb=limit_mb)
+            if self.random.random() < settings.personalised_share:
+                write_exports(data_directory := self.directory / "exports" / name)
+                node.config = replace(node.config, data_directory=data_directory)
             world.latencies_s[name] = self.random.uniform(0, settings.max_latency_s)
             world.job_times_s[name, "trainer"] = self.random.uniform(0.05, 0.3)
         self.matcher = RandomMatcher(self.random, names, settings.change_share)
@@ -150,6 +160,10 @@ class OperatorSchedule(SystemSchedule):
             HttpCoordinator(world, name, self.directory, genesis, rounds, self.matcher)
             for name in COORDINATOR_NAMES
         ]
+        standby = self.coordinators[1]
+        standby.config = replace(
+            standby.config, rounds=replace(rounds, checkpoint_days=settings.standby_checkpoint_days)
+        )
         for node in (*self.clinics.values(), *self.coordinators):
             node.create_token_file(self.directory / "tokens" / node.name)
 
@@ -227,6 +241,7 @@ class OperatorSchedule(SystemSchedule):
         if isinstance(record, records.RetentionChanged) and record.retained_versions is not None:
             count = min(record.retained_versions, self.genesis.retained_versions)
             self.genesis = replace(self.genesis, retained_versions=count)
+            self._has_empty_window |= count == 0
         elif isinstance(record, records.ReleaseCreated) and record.is_daily:
             self._checkpoint_day = record.created_at // DAY_S
         elif isinstance(record, records.RoundOpened) and self.settings.checkpoint_days:
@@ -239,6 +254,9 @@ class OperatorSchedule(SystemSchedule):
         settings, world, generator = self.settings, self.world, self.random
         if settings.has_standby:
             self.start_other_coordinator()
+        late_node = [node for node in self.clinics.values() if not node.config.witness][-1]
+        late_node.process.pause(settings.late_start_s)
+        late_node.started_at = settings.late_start_s
         for node in self.clinics.values():
             self._start_task(self._predictions.predict_repeatedly(node))
         self._start_task(self._tokens.use_tokens_repeatedly())
@@ -270,22 +288,32 @@ class OperatorSchedule(SystemSchedule):
     def check_liveness(self):
         """Once the faults stop, every command ends, rounds run, and each clinic serves its promotion."""
         min_round, deadline = self.oracle.round + 2, self.world.now + _CONVERGENCE_TIMEOUT_S
+        next_request_at, raises_limits_at = 0.0, self.world.now + 30
         while reason := self.explain_unsettled(min_round):
             assert self.world.now < deadline, f"liveness: {reason}"
-            if self.oracle.facts[-1].is_paused:
-                self._start_task(self._commands.resume_training())
-            elif self.oracle.round == self.oracle.facts[-1].round and (
-                self.oracle.round < min_round or self.oracle.pending or self._running_commands
-            ):
-                self._start_task(self._commands.open_round())
-            for _ in range(10):
-                self.advance_time(0.1)
-                if not self.explain_unsettled(min_round):
-                    break
-            else:
-                continue
-            break
+            if self._has_empty_window and self.world.now > raises_limits_at:
+                self._remove_disk_limits()
+            if self.world.now >= next_request_at:
+                next_request_at = self.world.now + 1
+                if self.oracle.facts[-1].is_paused:
+                    self._start_task(self._commands.resume_training())
+                elif self.oracle.round == self.oracle.facts[-1].round and self._needs_round(min_round):
+                    self._start_task(self._commands.open_round())
+            self.advance_time(0.1)
         self._check_promotions(deadline)
+
+    def _remove_disk_limits(self):
+        """The operator's remedy if the heads and releases alone fill the limits."""
+        for node in self.clinics.values():
+            if node.config.disk_limit_mb:
+                node.config = replace(node.config, disk_limit_mb=None)
+                node.start_process(node.stop_process())
+
+    def _needs_round(self, min_round):
+        """A trainer's late work and `leave` wait for the next round. Repair and downloads must not."""
+        members = (node for node in self.clinics.values() if node.name not in self.oracle.revoked)
+        has_work = self.oracle.pending or any(node.service.author.core.submissions for node in members)
+        return self.oracle.round < min_round or has_work or "leave_network" in self._running_commands.values()
 
     def explain_unsettled(self, min_round):
         if self._running_commands:

@@ -82,7 +82,7 @@ def test_seed_determines_a_schedule():
 
 
 @pytest.mark.exhaustive
-@pytest.mark.parametrize("name", MUTATIONS)
+@pytest.mark.parametrize("name", [name for name, item in MUTATIONS.items() if item.kind != "operator"])
 def test_mutation_violates_an_invariant(mutation_results, name):
     (failure,) = mutation_results[name]["failures"].values()
     assert "\nAssertionError: " in failure
