@@ -84,7 +84,7 @@ A trained term can be outweighed by mild ones, as in `sore throat, cough, unresp
 ## Ordinary notes
 
 **Problem.** The safety rules above were calibrated on synthetic notes. On real injury narratives (NEISS, in capitals), the built-in model abstained on 4%, and the filter changed 12%.
-Settings were chosen on a fifth of the training notes, 7,075, after 6 rounds. The test year was read once at the end.
+Settings were chosen on a fifth of the training notes, 7,075, after 6 rounds. The test year chose nothing.
 
 | Change, each on top of the previous | Abstentions on the diagnosis task |
 |---|---|
@@ -98,8 +98,8 @@ Settings were chosen on a fifth of the training notes, 7,075, after 6 rounds. Th
 
 | Test notes, 12 rounds, one run | Before | After | BANKING77 refused: before, after |
 |---|---|---|---|
-| NEISS diagnosis, 14,726 notes | 3.95% | 0.86% | 85.3%, 85.8% |
-| NEISS disposition | 3.61% | 0.53% | the same |
+| NEISS diagnosis, 14,726 notes | 3.95% | 0.87% | 85.3%, 85.8% |
+| NEISS disposition | 3.61% | 0.54% | the same |
 | Both generators, four scenarios, 24 clinics | 0.31 to 1.04% | 0.26 to 0.92% | over 97% |
 | Both generators, 5 and 8 clinics | 0.6 to 3.3% | 0.6 to 2.7% | over 97% |
 | MIMIC-IV-ED demo, four folds | 6 of 207 | 6 of 207 | 99.5% |

@@ -33,5 +33,7 @@ def test_check_takes_the_format_of_a_file_or_clinic_directory(tmp_path):
     ]
     expected = "2 notes (rouge: 1, vert: 1), 1 rows skipped\n"
     assert run_command("check", tmp_path / "week1.csv", *options).output == expected
-    assert run_command("check", tmp_path, *options).output == f"{tmp_path} train: {expected}"
+    summary, notice = run_command("check", tmp_path, *options).output.splitlines(keepends=True)
+    assert summary == f"{tmp_path} train: {expected}"
+    assert notice.startswith(f"{tmp_path}/archive is not read")
     assert isinstance(run_command("check", tmp_path).exception, InputError)
