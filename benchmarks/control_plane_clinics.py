@@ -29,11 +29,12 @@ from peermoe.matching.protocol import MatchReport
 from peermoe.model.protocol import SHARED
 from peermoe.model.synthetic import compute_clinic_experts
 from peermoe.protocol import control
-from peermoe.protocol.reconnects import ReconnectRateLimiter, compute_clinic_allowance
+from peermoe.protocol.byte_limits import compute_clinic_allowance, estimate_period_s
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection, Response
 from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.tls import COORDINATOR_ROLE
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
@@ -66,10 +67,11 @@ class Setup:
     def shared_update_bytes(self) -> int:
         return 4 * sum(map(math.prod, self.genesis.model.shared_shapes.values()))
 
-    def create_limiter(self) -> ReconnectRateLimiter:
-        return ReconnectRateLimiter(
-            compute_clinic_allowance(self.genesis), 0, HOST_ENVIRONMENT.get_precise_time
-        )
+    def create_endpoint(self, name: str, tasks: TaskOwner) -> Endpoint:
+        period_s = estimate_period_s(self.genesis, 0, None)
+        limiter = ByteLimiter(compute_clinic_allowance(self.genesis), period_s, is_clinic=True)
+        credentials = self.files.get_credentials(name)
+        return Endpoint(self.genesis.network, credentials, LinkConfig(), tasks, limiter=limiter)
 
     def get_driver_index(self, clinic: str) -> int:
         return zlib.crc32(clinic.encode()) % self.driver_count
@@ -103,9 +105,9 @@ class SimulatedClinic:
         self._uplink_free_at = 0.0
         self._has_sent_usage = False
         self._offered_blobs: dict[str, bytes] = {}
-        endpoint = Endpoint(setup.genesis.network, setup.files.get_credentials(name), LinkConfig(), tasks)
+        endpoint = setup.create_endpoint(name, tasks)
         endpoint.handlers = {COORDINATOR_ROLE: self}
-        dialer = CoordinatorDialer(endpoint, setup.create_limiter())
+        dialer = CoordinatorDialer(endpoint)
         self._link = CoordinatorLink(dialer, setup.addresses)
         tasks.start_service(self._link.maintain_session(self._create_hello))
 
@@ -298,8 +300,8 @@ async def run_witnesses(setup: Setup) -> None:
     for name in setup.genesis.witnesses:
         credentials, directory = setup.files.get_credentials(name), setup.files.directory / name
         directory.mkdir()
-        endpoint = Endpoint(setup.genesis.network, credentials, LinkConfig(), tasks)
-        dialer = CoordinatorDialer(endpoint, setup.create_limiter())
+        endpoint = setup.create_endpoint(name, tasks)
+        dialer = CoordinatorDialer(endpoint)
         # A real witness shares the dialer of its clinic, which has this from its Welcome.
         dialer.min_timeout_s = _ANSWER_DELAY_S_PER_CLINIC * len(setup.links)
         witness = WitnessLink(directory, credentials, setup.addresses, dialer, tasks, HOST_ENVIRONMENT)

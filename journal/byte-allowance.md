@@ -1,5 +1,7 @@
 # The coordinator's byte allowance
 
+This mechanism was replaced; see [byte-limiter.md](byte-limiter.md).
+
 **Problem.** P3 must hold for any configuration that is accepted, and with a tiny model the protocol's own messages come
 near 10% of a full exchange.
 

@@ -237,6 +237,7 @@ class _HostInjector(FaultInjector):
                         record_count=after.sequence,
                         full_model_exchange_bytes=after.full_model_exchange_bytes,
                         metered_bytes=after.server_bytes,
+                        period_s=after.allowance_period_s,
                         outside_bytes=outside_bytes,
                         later_outside_bytes=await asyncio.to_thread(count_bytes),
                     )

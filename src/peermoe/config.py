@@ -121,7 +121,7 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     coordinator_addresses: Annotated[list[Address], Meta(min_length=1)]
     # The coordinator's `rounds.interval_s`. It paces connections until a coordinator has stated its period.
     round_interval_s: NonNegative = 3600.0
-    # The coordinator's deadline, for the same period. None assumes half of the interval and 30 s.
+    # The coordinator's deadline, for the same period. None assumes the model's default.
     round_deadline_s: Positive | None = None
     # Without these, certificates are not renewed.
     enrolment_addresses: list[Address] = []

@@ -14,7 +14,7 @@ def test_silent_connection_starts_keepalives_only_if_the_coordinator_was_up(dial
     world, intervals = World(0), []
     process = Process(world, "clinic")
 
-    async def dial_node(address, credentials, **__):
+    async def dial_coordinator(*_):
         await asyncio.sleep(dial_s)
         connection = mock.Mock(closed=process.create_future(), close_reason=ConnectionResetError())
         connection.identity.role, connection.lease.has_expired = "coordinator", True
@@ -25,10 +25,9 @@ def test_silent_connection_starts_keepalives_only_if_the_coordinator_was_up(dial
         await dialer.wait_for_disconnect(connection, 5)
         intervals.append(connection.watch_liveness.call_args.args[0])
 
-    limiter = mock.Mock(syn_interval_s=0, **{"compute_delay.return_value": 0})
-    limiter.compute_outage_interval.return_value = limiter.compute_loop_delay.return_value = 0
-    dialer = process.run_function(CoordinatorDialer, mock.Mock(dial_node=dial_node), limiter)
-    dialer.probe_interval_s = 12
+    endpoint = mock.Mock(dial_coordinator=dial_coordinator)
+    endpoint.link.limiter = mock.Mock(idle_probe_s=12, refill_rate=1e6)
+    dialer = process.run_function(CoordinatorDialer, endpoint)
     process.create_task(dialer.maintain_connection("primary", serve_connection))
     world.run_until(80)
     process.kill()
@@ -37,8 +36,8 @@ def test_silent_connection_starts_keepalives_only_if_the_coordinator_was_up(dial
 
 @pytest.mark.parametrize(("answer_delay_s", "expected_timeout_s"), [(0.024, 5), (48, 48)])
 async def test_only_a_large_fleet_lengthens_the_silence_timeout(answer_delay_s, expected_timeout_s):
-    limiter = mock.Mock(**{"compute_outage_interval.return_value": 0})
-    link = CoordinatorLink(CoordinatorDialer(mock.Mock(), limiter), ["primary"])
+    endpoint = mock.Mock(**{"link.limiter": mock.Mock(idle_probe_s=8, refill_rate=1e6)})
+    link = CoordinatorLink(CoordinatorDialer(endpoint), ["primary"])
     link.connection = connection = mock.Mock(closed=asyncio.get_running_loop().create_future())
     connection.watch_liveness.side_effect = lambda *_: connection.closed.set_result(None)
     link.handle_welcome(Welcome(1, {}, [], 8.0, max_answer_delay_s=answer_delay_s))

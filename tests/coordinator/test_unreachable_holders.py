@@ -2,9 +2,9 @@
 
 import pytest
 
-from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import repair
 from peermoe.protocol.control import Leave, Replicate
+from peermoe.transport.limiter import ByteLimiter
 from tests.deterministic.test_rollback_holders import block_peer_links, open_released_network
 
 
@@ -18,7 +18,7 @@ def find_release_holders(network):
 @pytest.mark.parametrize("has_allowance", [True, False])
 def test_repair_resumes_when_the_peer_links_return(monkeypatch, has_allowance):
     with open_released_network() as (network, holders):
-        monkeypatch.setattr(ByteBucket, "allows_repair", lambda _: has_allowance)
+        monkeypatch.setattr(ByteLimiter, "is_depleted", not has_allowance)
         block_peer_links(network, network.clinics, 280)
         network.clinics[holders[0]].stop_process()
         network.clinics[holders[0]].start_process({})
@@ -29,25 +29,25 @@ def test_repair_resumes_when_the_peer_links_return(monkeypatch, has_allowance):
 
 
 def test_failing_repairs_are_only_probed_once_the_allowance_is_used(monkeypatch):
-    background_pins = []
+    requested_pins = []
 
     def create_request(pins, candidates, holder_count, is_background):
-        background_pins.extend(pins[:is_background])
+        requested_pins.extend(pins[:1])
         return Replicate(pins, candidates, holder_count, is_background)
 
     with open_released_network() as (network, holders):
-        monkeypatch.setattr(ByteBucket, "allows_repair", lambda _: False)
+        monkeypatch.setattr(ByteLimiter, "is_depleted", True)
         monkeypatch.setattr(repair, "Replicate", create_request)
         block_peer_links(network, network.clinics, 2000)
         network.clinics[holders[0]].stop_process()
         network.clinics[holders[0]].start_process({})
         network.advance_time(300)
-        assert len(set(background_pins)) >= 2
-        background_pins.clear()
+        assert len(set(requested_pins)) >= 2
+        requested_pins.clear()
         for _ in range(10):
             network.pause_clinics([max(network.clinics.keys() - set(holders))], 30)
             network.advance_time(60)
-        assert 0 < len(background_pins) <= 10
+        assert 0 < len(requested_pins) <= 10
 
 
 def test_leave_does_not_rely_on_holders_whose_idle_leases_outlast_their_pause():

@@ -40,6 +40,8 @@ def switch_to_hourly_rounds(schedule, round_count):
     for node in schedule.coordinators:
         rounds = msgspec.structs.replace(node.config.rounds, interval_s=HOUR_S)
         node.config = msgspec.structs.replace(node.config, rounds=rounds)
+    for node in schedule.clinics.values():
+        node.config = msgspec.structs.replace(node.config, round_interval_s=HOUR_S)
     coordinator = schedule.coordinators[0]
     coordinator.start_process(coordinator.stop_process())
     schedule.advance_time(10)

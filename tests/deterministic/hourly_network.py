@@ -75,7 +75,7 @@ class HourlyNetwork:
                 world, name, directory, genesis, link.inbound, witnesses.get(name)
             )
             rates = LinkConfig(uplink_mbps=link.uplink_mbps, downlink_mbps=link.downlink_mbps)
-            node.config = replace(node.config, link=rates, expert_memory_mb=100)
+            node.config = replace(node.config, link=rates, expert_memory_mb=100, round_interval_s=interval_s)
             world.latencies_s[name] = world.random.uniform(0.005, 0.02)
             world.job_times_s[name, "trainer"] = TRAINER_JOB_S * world.random.uniform(0.6, 1.3)
             world.job_times_s[name, "blob-writer"] = WRITE_S
@@ -98,6 +98,7 @@ class HourlyNetwork:
         for node in self.list_nodes():
             node.observer = observer
             node.start_process({})
+        self.round_timeout_s = 200
         # Called every 10 ms of a round, and every 100 ms between rounds.
         self.inject_faults = lambda: None
 
@@ -138,7 +139,7 @@ class HourlyNetwork:
         else:
             self.run_until(lambda: self.world.now >= opened_at + fault_delay_s)
         faulty_names = inject_fault(self)
-        result = self.run_until(lambda: self.find_result(number))
+        result = self.run_until(lambda: self.find_result(number), self.round_timeout_s)
         entries = [
             result.clinics.get(name, ClinicResult())
             for name, clinic in self.clinics.items()
@@ -206,6 +207,9 @@ def open_network(
         )
         try:
             network.run_until(lambda: network.find_result(1))
+            for node in network.clinics.values():
+                # A new certificate would shorten the wait after a restart.
+                node.enrolled_at = -86_400
             network.advance_time(3)
             network.run_round()
             network.advance_time(10)

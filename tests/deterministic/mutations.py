@@ -149,20 +149,20 @@ MUTATIONS = {
     ),
     "no-request-limit": Mutation(
         "system",
-        "peermoe.clinic.request_limit.RequestLimit._estimate_bytes",
-        lambda *_: 0,
+        "peermoe.transport.limiter.Account.charge_write",
+        lambda *_: None,
         ("reset_peers_and_retry",),
     ),
     "no-redial-limit": Mutation(
         "system",
-        "peermoe.protocol.reconnects.ReconnectRateLimiter.compute_delay",
-        lambda *_: 0,
-        ("loop_coordinator_crashes",),
+        "peermoe.transport.limiter.ByteLimiter.wait_for_tokens",
+        lambda *_: asyncio.sleep(0),
+        ("loop_clinic_crashes",),
     ),
     "restart-renews-allowance": Mutation(
         "system",
-        "peermoe.coordinator.byte_bucket.ByteBucket.__init__",
-        lambda original, *arguments: original(*arguments[:4]),
+        "peermoe.transport.limiter.ByteLimiter.set_fleet_size",
+        lambda original, limiter, *counts: (original(limiter, *counts), limiter.open_round()),
         ("loop_coordinator_crashes",),
     ),
     "lease-never-lapses": Mutation(
@@ -262,7 +262,6 @@ MUTATIONS |= {name: Mutation("operator", edit.target, edit) for name, edit in JO
 # product can make one stale, which only costs time.
 EXPOSING_SEEDS = {
     "majority-promise": 6,
-    "restart-renews-allowance": 11,
     "lease-never-lapses": 2,
     "accepted-fork": 8,
     "delta-per-clinic": 33,

@@ -12,7 +12,6 @@ from peermoe.runtime.tasks import TaskOwner
 from tests.deterministic.durability import StatefulAggregator
 from tests.deterministic.observer import ObservedClinicNode
 from tests.deterministic.runtime import Process
-from tests.deterministic.server_bytes import ROUND_INTERVAL_S
 from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 
 COORDINATOR_NAMES = ("primary", "standby")
@@ -114,7 +113,6 @@ class Clinic(Node):
         config = ClinicConfig(
             **_create_common_fields("clinic", name, directory / name),
             coordinator_addresses=[f"{coordinator}:1" for coordinator in COORDINATOR_NAMES],
-            round_interval_s=ROUND_INTERVAL_S,
             listen_address=f"{name}:1" if is_inbound else None,
             link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
             # Every expert in memory, one of them, or none.

@@ -8,8 +8,9 @@ import random
 from collections import defaultdict, deque
 
 _serial_numbers = itertools.count()
-# IP-level bytes of SYN and RST; of one side's handshake; and of a frame's headers and its ACK.
-_REFUSAL_BYTES, _HANDSHAKE_BYTES, _FRAME_BYTES = 114, 2200, 126
+# Measured IP-level bytes: of SYN and RST; of an unanswered ClientHello with its TCP connection; of the rest
+# of a handshake; and of a frame's headers and its ACK.
+_REFUSAL_BYTES, _HELLO_BYTES, _HANDSHAKE_BYTES, _FRAME_BYTES = 114, 850, 2150, 126
 
 
 def _get_serial_hash(instance):
@@ -195,7 +196,7 @@ class Process(asyncio.AbstractEventLoop):
             directions = [(self.node, server.node), (server.node, self.node)]
             if all(world.blocked_until.get(direction, 0) <= world.now for direction in directions):
                 stream.peer = Stream(server, server.identity)
-                stream.peer.peer = stream
+                stream.peer.peer, stream.peer.is_accepted = stream, True
                 stream.deliver_event(server.accept_stream, stream.peer)
                 return
             await asyncio.sleep(1.0)
@@ -212,7 +213,7 @@ class Stream:
         self.process = process
         self.identity = identity
         self.peer = None
-        self.is_closed = False
+        self.is_closed = self.is_accepted = False
         self._on_data = self._on_lost = None
         # What arrived before `start_reading`; None marks the peer's close.
         self._unread = deque()
@@ -229,7 +230,10 @@ class Stream:
         receiver.call_at(self._last_arrival, callback, *arguments)
 
     async def complete_handshake(self):
-        self._count_bytes(_HANDSHAKE_BYTES)
+        if not self.is_accepted:
+            self._count_bytes(_HELLO_BYTES)
+        elif not self.peer.is_closed:
+            self._count_bytes(_HANDSHAKE_BYTES)
         self.deliver_event(self.peer.receive_identity, self.identity)
         if (identity := await asyncio.shield(self._handshake)) is None:
             raise ConnectionResetError("the peer closed the connection during the handshake")

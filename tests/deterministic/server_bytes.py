@@ -28,9 +28,9 @@ class ServerTraffic:
             if oracle.round != self._round:
                 self._round, self._round_started_at, self._byte_count = oracle.round, schedule.world.now, 0
             self._byte_count += byte_count
-            # A round that outlasts its interval and two deadlines gets another allowance.
-            limit = self._allowance_bytes * (
-                1 + (schedule.world.now - self._round_started_at) // self._period_s
+            # A round that outlasts its interval has one allowance for each interval.
+            limit = self._allowance_bytes * max(
+                (schedule.world.now - self._round_started_at) / self._period_s, 1
             )
             if self._byte_count > limit:
                 message = (

@@ -2,7 +2,6 @@
 
 import asyncio
 import sqlite3
-import ssl
 
 from peermoe.config import split_address
 from peermoe.environment import Environment
@@ -11,9 +10,6 @@ from peermoe.runtime.tasks import Worker
 from peermoe.storage.database import prepare_database
 from peermoe.transport.tls import Identity
 from tests.deterministic.runtime import Stream
-
-# A ClientHello of 517 bytes, an alert, and ten segments' headers.
-_POSTPONEMENT_BYTES = 1060
 
 
 class _Cache:
@@ -94,29 +90,6 @@ class _Worker(Worker):
         return result
 
 
-class _EarlyStream(Stream):
-    def is_postponed(self):
-        return self.peer.process.postpones_early()
-
-    def deliver_event(self, callback, *arguments, **options):
-        server = self.peer.process
-        if callback is server.accept_stream and self.is_postponed():
-            self.peer = None
-            self.process.world.count_bytes((self.process.node, server.node), _POSTPONEMENT_BYTES)
-        else:
-            super().deliver_event(callback, *arguments, **options)
-
-    async def complete_handshake(self):
-        if self.peer is None:
-            raise ssl.SSLError("TLSV1_ALERT_ACCESS_DENIED")
-        return await super().complete_handshake()
-
-
-class _SearchStream(_EarlyStream):
-    def is_postponed(self):
-        return self.peer.process.is_standby()
-
-
 class _Network:
     def __init__(self, process):
         self._process = process
@@ -125,17 +98,15 @@ class _Network:
         role, name = credentials.certificate_file.parts
         return Identity(name, role, f"key-{name}{credentials.key_file.name}")
 
-    async def connect_stream(self, address, credentials, source_host, is_early, skips_standby):
-        stream_type = _SearchStream if skips_standby else _EarlyStream if is_early else Stream
-        stream = stream_type(self._process, self.load_identity(credentials))
+    async def connect_stream(self, address, credentials, source_host):
+        stream = Stream(self._process, self.load_identity(credentials))
         await self._process.connect_stream(stream, split_address(address))
         return stream
 
-    async def accept_streams(self, address, credentials, meter, postpones_early, is_standby):
+    async def accept_streams(self, address, credentials, meter):
         """A restarted process exists at once, so that its disk can be read, but listens only once it runs."""
         process, accepted = self._process, asyncio.Queue()
         process.accept_stream, process.identity = accepted.put_nowait, self.load_identity(credentials)
-        process.postpones_early, process.is_standby = postpones_early, is_standby
         process.world.listeners[split_address(address)] = process
         while True:
             yield (stream := await accepted.get()), stream.peer.process.node

@@ -132,7 +132,11 @@ class SystemSchedule:
             Coordinator(world, name, directory, self.genesis, rounds, self.matcher)
             for name in COORDINATOR_NAMES
         ]
-        period_s = rounds.interval_s + 2 * rounds.deadline_s
+        period_s = max(rounds.interval_s, rounds.deadline_s)
+        for node in self.clinics.values():
+            node.config = msgspec.structs.replace(
+                node.config, round_interval_s=rounds.interval_s, round_deadline_s=rounds.deadline_s
+            )
         world.count_bytes = server_bytes.ServerTraffic(self, clinic_bytes * len(names), period_s).count_bytes
         self.trace = []
         self._submissions = []

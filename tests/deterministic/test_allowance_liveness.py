@@ -4,19 +4,22 @@ import errno
 import socket
 
 import pytest
-from msgspec.structs import replace
 
-from peermoe.errors import RefusalError
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
+from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
+from tests.deterministic.floods import flood_with_deltas, save_valid_delta
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
 from tests.ledger.builders import create_digest
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 # An update of 160 kB, like the built-in model's.
 SHARED_LENGTH = 40_000
+# For a restarted node while the others run.
+RESTART_TIMEOUT_S = 60
+# While no node has tokens, each clinic earns its handshakes, its session and its part of a recovery in turn.
+EMPTY_BUCKETS_TIMEOUT_S = 900
 
 
 def open_hourly_network(clinic_count, shared_length=SHARED_LENGTH):
@@ -35,18 +38,23 @@ def restart_node(network, node):
     network.advance_time(5)
 
 
-def spend_request_tokens(network):
-    """Use all that the bucket grants to the clinics' requests."""
-    active = find_active(network)
-    for _ in range(200):
-        for node in network.clinics.values():
-            link = node.service.context.link
-            byte_count = max(link._limit._balance, 0)
-            link._limit.spend_bytes(byte_count)
-            network.world.count_bytes([active.name], byte_count)
-            node.process.run_function(link._request_tokens)
-        network.advance_time(0.2)
-    assert all(node.service.context.link._limit.is_exhausted for node in network.clinics.values())
+def wait_for_clinics(network, timeout_s):
+    def is_complete():
+        links = (node.service.context.link for node in network.clinics.values())
+        return count_live_clinics(network) == len(network.clinics) and all(link.is_welcomed for link in links)
+
+    deadline = network.world.now + timeout_s
+    while not is_complete():
+        assert network.world.now < deadline, f"{count_live_clinics(network)} live after {timeout_s} s"
+        network.world.run_until(network.world.now + 0.1)
+
+
+def drain_buckets(network):
+    """As if each node had spent all of its tokens."""
+    for node in network.list_nodes():
+        if node.process.is_alive:
+            limiter = node.service.endpoint.link.limiter
+            node.process.run_function(limiter.charge_bytes, limiter.count_tokens(Priority.CONTROL))
 
 
 def test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests():
@@ -55,11 +63,11 @@ def test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests():
     ) as network:
         counter = ServerByteCounter(network)
         network.run_round()
-        spend_request_tokens(network)
-        for _ in range(8):
+        flood_with_deltas(network)
+        for index in range(8):
             restart_node(network, find_active(network))
-            network.run_until(lambda: count_live_clinics(network) == 7, timeout_s=10)
-        assert counter.max_byte_count < 7 * CLINIC_ALLOWANCE_BYTES
+            wait_for_clinics(network, 10 if index == 0 else EMPTY_BUCKETS_TIMEOUT_S)
+        assert counter.max_share < 1
 
 
 def test_standby_takes_over_after_its_own_restarts():
@@ -70,7 +78,7 @@ def test_standby_takes_over_after_its_own_restarts():
             restart_node(network, standby)
             network.advance_time(5)
         active.stop_process()
-        network.run_until(lambda: count_live_clinics(network) == 5, timeout_s=10)
+        wait_for_clinics(network, RESTART_TIMEOUT_S)
 
 
 def test_restart_does_not_load_the_shared_parts_again():
@@ -92,10 +100,10 @@ def test_requests_and_probes_of_an_hour_leave_room_for_the_shared_aggregation(cl
         network.run_round()
         version, next_round = state.get_head(SHARED).number, state.round_number + 1
         network.world.run_until(network.world.now + 3500)
-        spend_request_tokens(network)
+        flood_with_deltas(network)
         network.run_until(lambda: network.find_result(next_round))
         assert state.get_head(SHARED).number == version + 1
-        assert counter.max_byte_count < clinic_count * CLINIC_ALLOWANCE_BYTES
+        assert counter.max_share < 1
 
 
 def create_refusals(state, count):
@@ -112,7 +120,7 @@ def create_refusals(state, count):
     ]
 
 
-def test_snapshot_waits_until_its_copies_fit_in_a_round():
+def test_copies_of_a_large_snapshot_stay_within_the_allowance():
     with open_hourly_network(5) as network:
         counter, service = ServerByteCounter(network), find_active(network).service
         state, snapshot_sizes = service.get_core().view.state, set()
@@ -123,18 +131,18 @@ def test_snapshot_waits_until_its_copies_fit_in_a_round():
             network.run_round()
             network.advance_time(1)
             snapshot_sizes.add(service.ledger._snapshot_bytes)
-        assert counter.max_byte_count < 5 * CLINIC_ALLOWANCE_BYTES
+        assert counter.max_share < 1
         assert len(snapshot_sizes) > 1
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
-def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_bucket_is_empty(is_drained):
+def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_buckets_are_empty(is_drained):
     with open_hourly_network(7) as network:
         ServerByteCounter(network)
         active, state = find_active(network), network.get_context().state
-        bucket, holder = active.service._get_bucket(), state.get_head(0).holders[0]
-        free_bytes = bucket.count_optional_bytes() + bucket.get_limits().reconnect_bytes
-        network.world.count_bytes([active.name], is_drained * int(free_bytes + CLINIC_ALLOWANCE_BYTES))
+        holder = state.get_head(0).holders[0]
+        if is_drained:
+            drain_buckets(network)
         network.advance_time(1)
         sequence = state.sequence
         network.pause_clinics([holder], 1000)
@@ -146,13 +154,11 @@ def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_bucket_is_em
 
 
 def measure_old_disk_loop(network, certificate_age_s, duration_s):
-    """Restart every node from one snapshot as soon as the ledger runs, and return the server bytes."""
+    """Restart every node from one snapshot as soon as the ledger runs, and return the allowances used."""
     world, counter = network.world, ServerByteCounter(network)
-    interval_s, ends_at = network.coordinators[0].config.rounds.interval_s, world.now + duration_s
+    ends_at = world.now + duration_s
     for node in network.list_nodes():
         node.enrolled_at = world.now - certificate_age_s
-    for node in network.clinics.values():
-        node.config = replace(node.config, round_interval_s=interval_s)
     images = {node: node.copy_disk() for node in network.list_nodes()}
     while world.now < ends_at:
         for node, image in images.items():
@@ -161,19 +167,16 @@ def measure_old_disk_loop(network, certificate_age_s, duration_s):
         while world.now < ends_at and not find_active(network):
             world.run_until(world.now + 0.5)
         world.run_until(world.now + 2)
-    return counter.max_byte_count
+    return counter.max_share
 
 
-def test_restart_loop_of_all_nodes_from_old_disks_stays_within_the_allowance():
-    with open_network(0, 3, interval_s=300, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
-        byte_count = measure_old_disk_loop(network, certificate_age_s=86_400, duration_s=280)
-    assert 0 < byte_count < 3 * CLINIC_ALLOWANCE_BYTES
-
-
-def test_restart_loop_from_old_disks_with_new_certificates_stays_within_the_allowance():
-    with open_network(0, 3, interval_s=300, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
-        byte_count = measure_old_disk_loop(network, certificate_age_s=0, duration_s=300)
-    assert 0 < byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+@pytest.mark.parametrize("certificate_age_s", [0, 86_400])
+@pytest.mark.parametrize("allowance_bytes", [CLINIC_ALLOWANCE_BYTES, 200e3])
+def test_restart_loop_of_all_nodes_from_old_disks_stays_within_the_allowance(
+    certificate_age_s, allowance_bytes
+):
+    with open_network(0, 3, 8, interval_s=300, clinic_allowance_bytes=allowance_bytes) as network:
+        assert 0 < measure_old_disk_loop(network, certificate_age_s, duration_s=300) < 1
 
 
 def test_clinics_reconnect_once_a_restart_loop_of_the_coordinators_ends():
@@ -183,13 +186,12 @@ def test_clinics_reconnect_once_a_restart_loop_of_the_coordinators_ends():
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             network.advance_time(5)
-        network.advance_time(60)
-        assert count_live_clinics(network) == 3
-        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)
+        assert counter.max_share < 1
 
 
 @pytest.mark.parametrize("stopped_role", ["witnesses", "coordinators", "both"])
-def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance(stopped_role):
+def test_ledger_outage_of_many_round_intervals_stays_within_the_allowance(stopped_role):
     outage_s, clinic_allowance_bytes = 150 * 30, 200e3
     with open_network(0, 3, 8, interval_s=30, clinic_allowance_bytes=clinic_allowance_bytes) as network:
         world, counter = network.world, ServerByteCounter(network)
@@ -200,14 +202,11 @@ def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance(stoppe
             "both": [find_active(network), *others],
         }
         images = {node: node.stop_process() for node in nodes[stopped_role]}
-        world.run_until(world.now + outage_s / 2)
-        first_half_bytes = counter.byte_count
-        world.run_until(world.now + outage_s / 2)
-        assert counter.byte_count - first_half_bytes < first_half_bytes / 4
+        world.run_until(world.now + outage_s)
         for node, image in images.items():
             node.start_process(image)
-        network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4), outage_s / 5)
-        assert counter.max_byte_count < 3 * clinic_allowance_bytes
+        network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4), timeout_s=120)
+        assert counter.max_share < 1
         # The probes are frequent again, so the clinics notice a frozen coordinator.
         session = survivor.service.context.link.connection
         find_active(network).process.pause(100)
@@ -216,44 +215,60 @@ def test_ledger_outage_of_many_round_intervals_stays_within_one_allowance(stoppe
 
 def wipe_old_clinic(network, has_witness, enrolled_at=-86_400):
     node = next(node for node in network.clinics.values() if bool(node.config.witness) == has_witness)
-    node.enrolled_at, node.config = enrolled_at, replace(node.config, round_interval_s=3600)
+    node.enrolled_at = enrolled_at
     node.stop_process()
     node.start_process({})
 
 
-def test_wiped_witness_host_with_a_new_certificate_waits_for_a_tenth_of_its_age():
+def test_wiped_witness_host_with_a_new_certificate_waits_for_a_fraction_of_its_age():
     with open_hourly_network(7) as network:
-        wipe_old_clinic(network, True, network.world.now - 500)
-        network.world.run_until(network.world.now + 75)
-        assert count_live_clinics(network) == 7
+        wipe_old_clinic(network, True, network.world.now - 20)
+        wait_for_clinics(network, 10)
 
 
 @pytest.mark.parametrize("has_witness", [False, True])
-def test_wiped_clinic_with_an_old_certificate_waits_for_one_handshake(has_witness):
-    with open_hourly_network(7) as network:
-        wipe_old_clinic(network, has_witness)
-        network.world.run_until(network.world.now + 400)
-        assert count_live_clinics(network) == 7
+@pytest.mark.parametrize("keeps_disk", [False, True])
+@pytest.mark.parametrize(("allowance_bytes", "timeout_s"), [(CLINIC_ALLOWANCE_BYTES, 55), (256e6, 1)])
+def test_restarted_clinic_waits_for_one_handshake(has_witness, keeps_disk, allowance_bytes, timeout_s):
+    with open_network(0, 7, clinic_allowance_bytes=allowance_bytes) as network:
+        node = next(node for node in network.clinics.values() if bool(node.config.witness) == has_witness)
+        images = node.stop_process()
+        node.start_process(images if keeps_disk else {})
+        wait_for_clinics(network, timeout_s)
+        network.advance_time(2)
         assert all(len(node.service.ledger.connections) == 5 for node in network.coordinators)
+        assert save_valid_delta(network, node) == "saved"
+
+
+@pytest.mark.parametrize("clinic_count", [3, 7])
+@pytest.mark.parametrize("has_standby", [False, True])
+def test_restarted_coordinator_is_paid_by_the_clinics(clinic_count, has_standby):
+    with open_network(0, clinic_count, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
+        if not has_standby:
+            network.coordinators[1].stop_process()
+        for _ in range(8):
+            network.run_round()
+            network.advance_time(3)
+        (active := find_active(network)).start_process(active.stop_process())
+        network.advance_time(0.2)
+        wait_for_clinics(network, 5)
 
 
 def test_round_after_a_long_downtime_of_all_nodes_includes_every_clinic():
     with open_hourly_network(7) as network:
         images = {node: node.stop_process() for node in network.list_nodes()}
         network.world.run_until(network.world.now + 3 * 3600)
-        for node in network.clinics.values():
-            node.enrolled_at, node.config = -86_400, replace(node.config, round_interval_s=3600)
         for index, (node, image) in enumerate(images.items()):
             node.start_process(image, 2.0 * index)
         network.world.run_until(network.world.now + 60)
-        result = network.run_until(lambda: network.find_result(3), timeout_s=400)
+        result = network.run_until(lambda: network.find_result(3), timeout_s=600)
         assert sum(entry.included_count > 0 for entry in result.clinics.values()) == 7
 
 
 def test_blob_that_is_lost_repeatedly_is_repaired_without_tokens():
     with open_hourly_network(3) as network:
         ServerByteCounter(network)
-        spend_request_tokens(network)
+        flood_with_deltas(network)
         state = network.get_context().state
         stores = {name: node.service.context.store for name, node in network.clinics.items()}
 
@@ -270,26 +285,6 @@ def test_blob_that_is_lost_repeatedly_is_repaired_without_tokens():
             assert all(map(list_pins, state.get_head(0).holders))
 
 
-@pytest.mark.parametrize("has_witness", [False, True])
-def test_wiped_clinic_connects_within_the_documented_wait(has_witness):
-    with open_hourly_network(7) as network:
-        for node in network.clinics.values():
-            # As `join` writes it.
-            node.config = replace(node.config, round_deadline_s=30.5)
-        wipe_old_clinic(network, has_witness)
-        network.world.run_until(network.world.now + 3.7 * 60)
-        assert count_live_clinics(network) == 7
-
-
-def test_refused_command_names_the_remedy_for_a_pause():
-    with open_hourly_network(3) as network:
-        bucket = find_active(network).service._get_bucket()
-        with bucket.admit_command("promotion", 0):
-            bucket.spend_bytes(bucket.get_limits().allowance_bytes)
-        with pytest.raises(RefusalError, match="peermoe resume"), bucket.admit_command("promotion", 0):
-            pass
-
-
 def test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes():
     with open_hourly_network(3) as network:
         counter = ServerByteCounter(network)
@@ -297,9 +292,8 @@ def test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes():
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             network.advance_time(uptime_s)
-        network.advance_time(60)
-        assert count_live_clinics(network) == 3
-        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)
+        assert counter.max_share < 1
 
 
 @pytest.mark.parametrize("has_witness", [False, True])
@@ -314,24 +308,23 @@ def test_wiped_clinic_connects_to_an_active_standby_within_the_documented_wait(h
             network.advance_time(30)
         assert find_active(network) is second
         assert count_live_clinics(network) == 7
-        for node in network.clinics.values():
-            node.config = replace(node.config, round_deadline_s=30.5)
         wipe_old_clinic(network, has_witness)
-        network.world.run_until(network.world.now + 3.7 * 60)
-        assert count_live_clinics(network) == 7
+        wait_for_clinics(network, RESTART_TIMEOUT_S)
+        network.advance_time(2)
         assert len(second.service.ledger.connections) == 5
 
 
-@pytest.mark.parametrize("uptime_s", [60, 120])
-def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_one_allowance(uptime_s):
+@pytest.mark.parametrize(("uptime_s", "keeps_disk"), [(2, True), (60, True), (120, True), (300, False)])
+def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_the_allowance(uptime_s, keeps_disk):
     with open_network(0, 3, 8, interval_s=30, clinic_allowance_bytes=200e3) as network:
         counter = ServerByteCounter(network)
         survivor, *others = network.clinics.values()
         images = {node: node.stop_process() for node in others}
         for _ in range(40):
-            survivor.start_process(survivor.stop_process())
+            image = survivor.stop_process()
+            survivor.start_process(image if keeps_disk else {})
             network.world.run_until(network.world.now + uptime_s)
-        assert counter.max_byte_count < 3 * 200e3
+        assert counter.max_share < 1
         for node, image in images.items():
             node.start_process(image)
         network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4))
@@ -345,22 +338,85 @@ def test_clinics_reconnect_after_a_slow_restart_loop(uptimes_s):
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             world.run_until(world.now + uptime_s)
-        network.run_until(lambda: count_live_clinics(network) == 3, timeout_s=1.5 * max(uptimes_s) + 60)
-        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)
+        assert counter.max_share < 1
 
 
 @pytest.mark.parametrize(
     "error", [OSError(errno.EHOSTUNREACH, "no route"), socket.gaierror(socket.EAI_NONAME, "unknown name")]
 )
-@mark_known_bug("A wiped clinic waits longer if a coordinator's host is unreachable")
 def test_unreachable_address_leaves_the_first_wait_unused(error):
     with open_hourly_network(7) as network:
         network.coordinators[0].stop_process()
         network.advance_time(30)
         network.world.connect_error = error
-        for node in network.clinics.values():
-            node.config = replace(node.config, round_deadline_s=30.5)
         wipe_old_clinic(network, has_witness=True)
-        network.world.run_until(network.world.now + 3.7 * 60)
-        with expect_known_bug():
-            assert count_live_clinics(network) == 7
+        wait_for_clinics(network, RESTART_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("uptime_s", [5, 60])
+def test_clinics_of_a_small_network_reconnect_after_many_restarts_in_one_round(uptime_s):
+    allowance_bytes = 200e3
+    with open_network(0, 3, 8, clinic_allowance_bytes=allowance_bytes) as network:
+        counter = ServerByteCounter(network)
+        for _ in range(20):
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            network.advance_time(uptime_s)
+        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S * CLINIC_ALLOWANCE_BYTES / allowance_bytes)
+        assert counter.max_share < 1
+
+
+def test_recovery_of_a_ledger_larger_than_the_allowance_waits_for_its_tokens():
+    with open_network(0, 3, 8, interval_s=300, clinic_allowance_bytes=200e3) as network:
+        active, context = find_active(network), network.get_context()
+        counter = ServerByteCounter(network)
+        for record in create_refusals(context.state, 20_000):
+            active.process.run_function(context.outbox.append_record, record)
+        sequence = context.state.sequence
+        while active.service.progress.sequence < sequence:
+            network.world.run_until(network.world.now + 10)
+        for node in network.coordinators:
+            node.stop_process()
+            node.start_process({})
+        start_bytes, deadline = counter.byte_count, network.world.now + 40 * 300
+        while not find_active(network):
+            assert network.world.now < deadline
+            network.world.run_until(network.world.now + 10)
+        assert counter.byte_count - start_bytes > 3 * 200e3
+        assert find_active(network).service.progress.sequence > sequence
+        assert counter.max_share < 1
+
+
+def test_flood_at_one_clinic_delays_neither_another_clinic_nor_the_next_round():
+    with open_hourly_network(7) as network:
+        counter, usual = ServerByteCounter(network), network.run_round()
+        flooded, other, *_ = network.clinics.values()
+        flood_with_deltas(network, [flooded])
+        assert save_valid_delta(network, other) == "saved"
+        assert network.run_round().closed_s < usual.closed_s + 1
+        assert counter.max_share < 1
+
+
+def test_valid_delta_follows_a_flood_without_a_new_round():
+    with open_hourly_network(7) as network:
+        flood_with_deltas(network)
+        assert save_valid_delta(network, network.clinics["clinic-0"], RESTART_TIMEOUT_S) == "saved"
+
+
+def test_coordinator_that_freezes_while_all_buckets_are_empty_is_replaced():
+    with open_hourly_network(5) as network:
+        drain_buckets(network)
+        (active := find_active(network)).process.pause(3000)
+        network.run_until(lambda: find_active(network) not in (None, active), EMPTY_BUCKETS_TIMEOUT_S)
+
+
+def test_empty_buckets_make_no_node_look_absent():
+    with open_hourly_network(5) as network:
+        service, epoch = find_active(network).service, network.get_context().state.epoch
+        connections = list(service.endpoint.connections)
+        for _ in range(300):
+            drain_buckets(network)
+            network.advance_time(1)
+            assert count_live_clinics(network) == 5
+        assert (list(service.endpoint.connections), network.get_context().state.epoch) == (connections, epoch)

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from peermoe.data.links import Link
 from peermoe.durations import STALL_S
 from tests.deterministic.failover import find_active
+from tests.deterministic.floods import submit_delta
 from tests.deterministic.hourly_network import open_network
-from tests.deterministic.test_history_download import submit_delta
 from tests.deterministic.test_rollback_holders import block_peer_links
 
 

@@ -76,18 +76,3 @@ def test_coordinator_reports_a_hung_disk_and_refuses_reads_until_it_answers():
         network.advance_time(65)
         assert not node.service.archive.disk_fault
         assert len(read_ledger()) == node.service.progress.sequence
-
-
-def test_coordinator_with_a_hung_disk_still_meters_its_bytes():
-    with open_network(0, 5, 8) as network:
-        node, clinic = find_active(network), network.clinics["clinic-0"]
-        network.world.job_times_s[node.name, "reconnects"] = 1e6
-        # An empty bucket leaves the reconnection uncovered, so its count is stored.
-        bucket = node.service._get_bucket()
-        bucket.spend_bytes(bucket.get_limits().allowance_bytes, is_metered=False)
-        clinic.start_process(clinic.stop_process())
-        network.advance_time(5)
-        used_bytes = bucket.used_bytes
-        node.service.meter._closed_bytes += 100_000
-        network.advance_time(1)
-        assert bucket.used_bytes == used_bytes + 100_000

@@ -6,7 +6,14 @@ from peermoe.protocol import link
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
-from tests.deterministic.test_allowance_liveness import SHARED_LENGTH, count_live_clinics, restart_node
+from tests.deterministic.test_allowance_liveness import (
+    EMPTY_BUCKETS_TIMEOUT_S,
+    RESTART_TIMEOUT_S,
+    SHARED_LENGTH,
+    drain_buckets,
+    restart_node,
+    wait_for_clinics,
+)
 
 CLINIC_COUNT = 4
 
@@ -21,23 +28,11 @@ def count_hello_bytes(node):
 
 def find_largest_holder(network):
     """It also hosts a witness."""
-    node = max((node for node in network.clinics.values() if node.config.witness), key=count_hello_bytes)
-    assert count_hello_bytes(node) > get_link(node).dialer.limiter.burst_bytes
-    return node
+    return max((node for node in network.clinics.values() if node.config.witness), key=count_hello_bytes)
 
 
 def wait_for_hello(network, node):
     network.run_until(lambda: get_link(node).connection and not get_link(node).is_welcomed)
-
-
-def wait_for_all_clinics(network, timeout_s=30):
-    network.run_until(
-        lambda: (
-            count_live_clinics(network) == CLINIC_COUNT
-            and all(get_link(node).is_welcomed for node in network.clinics.values())
-        ),
-        timeout_s,
-    )
 
 
 def stop_standby(network):
@@ -54,7 +49,7 @@ def network():
             network.run_round()
             network.advance_time(3)
         yield network
-        assert network.counter.max_byte_count < CLINIC_COUNT * CLINIC_ALLOWANCE_BYTES
+        assert network.counter.max_share < 1
 
 
 def test_clinic_that_is_killed_in_a_takeover_rejoins(network):
@@ -62,7 +57,7 @@ def test_clinic_that_is_killed_in_a_takeover_rejoins(network):
     find_active(network).stop_process()
     wait_for_hello(network, holder)
     restart_node(network, holder)
-    wait_for_all_clinics(network)
+    wait_for_clinics(network, RESTART_TIMEOUT_S)
 
 
 def test_witness_host_that_restarts_twice_in_an_outage_completes_the_majority(network):
@@ -72,7 +67,7 @@ def test_witness_host_that_restarts_twice_in_an_outage_completes_the_majority(ne
     for _ in range(2):
         restart_node(network, holder)
     others[0].start_process(images[0])
-    network.run_until(lambda: get_link(holder).is_welcomed, 30)
+    network.run_until(lambda: get_link(holder).is_welcomed, 2 * RESTART_TIMEOUT_S)
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 0.05, 0.1])
@@ -83,7 +78,7 @@ def test_clinics_rejoin_a_coordinator_that_is_killed_after_their_hellos(network,
     wait_for_hello(network, holder)
     network.world.run_until(network.world.now + delay_s)
     restart_node(network, active)
-    wait_for_all_clinics(network)
+    wait_for_clinics(network, RESTART_TIMEOUT_S)
 
 
 def test_loop_of_coordinator_kills_after_each_hello_stays_within_the_allowance(network):
@@ -97,12 +92,11 @@ def test_loop_of_coordinator_kills_after_each_hello_stays_within_the_allowance(n
             world.run_until(world.now + 0.02)
 
 
-def test_session_that_an_empty_bucket_postpones_follows_the_next_refill(network):
-    holder, active = find_largest_holder(network), find_active(network)
-    network.world.count_bytes([active.name], active.service._get_bucket().count_reconnect_bytes("none"))
+def test_session_that_empty_buckets_postpone_follows_without_a_new_round(network):
+    holder = find_largest_holder(network)
+    drain_buckets(network)
     for _ in range(2):
         restart_node(network, holder)
     network.advance_time(30)
     assert not get_link(holder).connection
-    network.run_round()
-    wait_for_all_clinics(network)
+    wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)

@@ -6,7 +6,7 @@ from peermoe.data.links import Link
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import ServerByteCounter
-from tests.deterministic.test_allowance_liveness import create_refusals
+from tests.deterministic.test_allowance_liveness import create_refusals, drain_buckets
 
 CLINIC_COUNT = 7
 ALLOWANCE_BYTES = CLINIC_COUNT * 200e3
@@ -30,12 +30,12 @@ def open_lagging_network():
         for index, record in enumerate(create_refusals(context.state, 16_000), 1):
             active.process.run_function(context.outbox.append_record, record)
             if index % 1000 == 0:
-                network.advance_time(2)
+                network.run_round()
         counter = ServerByteCounter(network)
         for node, images in stopped:
             node.start_process(images)
-        network.advance_time(60)
-        assert len(active.service.ledger.connections) == 5
+        network.run_until(lambda: len(active.service.ledger.connections) == 5, timeout_s=300)
+        network.advance_time(5)
         yield network, counter, hosts[2:]
 
 
@@ -44,7 +44,7 @@ def test_returning_nodes_catch_up_over_several_rounds():
         for _ in range(6):
             network.run_round()
             network.advance_time(10)
-        assert counter.max_byte_count < ALLOWANCE_BYTES
+        assert counter.max_share < 1
         assert list_catching_up(network) == []
         assert len({node.service.ledger.get_known_state().sequence for node in network.coordinators}) == 1
 
@@ -72,7 +72,7 @@ def test_a_takeover_with_lagging_nodes_stays_within_the_allowance():
         (previous := find_active(network)).stop_process()
         network.advance_time(60)
         assert find_active(network) not in (None, previous)
-        assert counter.max_byte_count < ALLOWANCE_BYTES
+        assert counter.max_share < 1
 
 
 def test_a_takeover_completes_if_its_first_commit_needs_a_lagging_witness():
@@ -86,7 +86,7 @@ def test_a_required_witness_gets_its_interrupted_batch_with_an_empty_bucket():
     with open_network(0, 3, 4, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT) as network:
         active, context = find_active(network), network.get_context()
         returning, stopped, _ = network.clinics.values()
-        active.service._get_bucket().spend_bytes(int(ALLOWANCE_BYTES), is_metered=False)
+        drain_buckets(network)
         stopped.stop_process()
         returning.process.pause(10)
         active.process.run_function(context.outbox.append_record, *create_refusals(context.state, 1))

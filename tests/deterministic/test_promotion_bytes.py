@@ -2,8 +2,13 @@
 
 from peermoe.coordinator.core.events import PromotionRequested, ReleaseRequested
 from tests.deterministic.failover import find_active
-from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
-from tests.deterministic.test_allowance_liveness import open_hourly_network, spend_request_tokens
+from tests.deterministic.floods import flood_with_deltas
+from tests.deterministic.restart_loops import ServerByteCounter
+from tests.deterministic.test_allowance_liveness import (
+    EMPTY_BUCKETS_TIMEOUT_S,
+    drain_buckets,
+    open_hourly_network,
+)
 
 CLINIC_COUNT = 5
 
@@ -23,22 +28,20 @@ def list_served_releases(network):
 def test_clinics_without_tokens_serve_each_promotion():
     with open_hourly_network(CLINIC_COUNT) as network:
         counter = ServerByteCounter(network)
-        spend_request_tokens(network)
+        flood_with_deltas(network)
         for name in ("first", "second", "third"):
             promote_release(network, name)
             assert list_served_releases(network) == CLINIC_COUNT * [name]
-        assert counter.max_byte_count < CLINIC_COUNT * CLINIC_ALLOWANCE_BYTES
+        assert counter.max_share < 1
 
 
-def test_empty_bucket_admits_one_promotion_and_the_last_one_after_a_refill():
+def test_last_promotion_takes_effect_with_empty_buckets_and_without_a_new_round():
     with open_hourly_network(CLINIC_COUNT) as network:
-        ServerByteCounter(network)
-        spend_request_tokens(network)
-        active = find_active(network)
-        network.world.count_bytes([active.name], active.service._get_bucket().get_limits().spare_bytes)
+        counter = ServerByteCounter(network)
+        drain_buckets(network)
         for name in ("first", "second", "third"):
             promote_release(network, name)
-            assert list_served_releases(network) == CLINIC_COUNT * ["first"]
-        network.run_round()
-        network.advance_time(10)
-        assert list_served_releases(network) == CLINIC_COUNT * ["third"]
+        network.run_until(
+            lambda: list_served_releases(network) == CLINIC_COUNT * ["third"], EMPTY_BUCKETS_TIMEOUT_S
+        )
+        assert counter.max_share < 1

@@ -12,7 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import TokenSet
 from peermoe.transport.tls import COORDINATOR_ROLE
 from tests.deterministic.failover import find_active
-from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
+from tests.deterministic.restart_loops import ServerByteCounter
 from tests.deterministic.test_allowance_liveness import open_hourly_network
 
 REQUEST_COUNT = 1500
@@ -56,7 +56,7 @@ def test_standby_confirms_a_token_for_each_of_many_requests(interval_s):
 
         counter = ServerByteCounter(network)
         assert run_coroutine(network, standby, fetch_repeatedly()) == [TokenSet()] * REQUEST_COUNT
-        assert counter.max_byte_count < 3 * CLINIC_ALLOWANCE_BYTES
+        assert counter.max_share < 1
 
 
 def test_standby_lease_has_expired_when_a_revocation_is_confirmed():

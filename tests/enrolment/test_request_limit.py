@@ -1,19 +1,26 @@
 """Repeated requests on the enrolment port stay within the byte allowance, and stop nothing else."""
 
 import socket
-from contextlib import suppress
+import time
 
 import pytest
-import typer
 
 from peermoe.cli.doctor import diagnose_node
 from peermoe.cli.node_api import load_node_config
 from peermoe.config import split_address
 from peermoe.enrolment.client import EnrolmentClient, connect_coordinator, create_node_context
 from peermoe.enrolment.messages import IssuedCertificate
-from peermoe.errors import RefusalError
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import SMALL_MODEL, Deployment
+
+# A call that takes longer has waited for the limiter.
+MIN_WAIT_S = 5
+
+
+def measure_duration(function, *arguments):
+    started_at = time.monotonic()
+    function(*arguments)
+    return time.monotonic() - started_at
 
 
 @pytest.mark.long_fault
@@ -29,8 +36,8 @@ def test_restarted_coordinator_does_not_block_its_own_host(tmp_path):
         client = EnrolmentClient(config.enrolment_addresses, create_node_context(config.credentials))
         for _ in range(200):
             socket.create_connection(split_address(config.enrolment_addresses[0]), 30).close()
-            with suppress(RefusalError):
-                client.fetch_network()
+            if measure_duration(client.fetch_network) > MIN_WAIT_S:
+                break
         deployment.run_command(COORDINATOR, "revoke", invited_name)
 
 
@@ -46,8 +53,8 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         deployment.start_founders(3)
         initial_bytes = wait_for_clinics()["server_bytes"]
         for name in founders * 40:
-            with suppress(typer.Exit):
-                diagnose_node(deployment.get_config_file(name))
+            if measure_duration(diagnose_node, deployment.get_config_file(name)) > MIN_WAIT_S:
+                break
         assert "FAIL" not in capsys.readouterr().out
         config = load_node_config(deployment.get_config_file(founders[0]))
         context = create_node_context(config.credentials)

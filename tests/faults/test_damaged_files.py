@@ -36,9 +36,9 @@ EXPERTS = ["shared", *range(64)]
 STATE_ENTRIES = {
     CLINIC: {
         *("blobs", "blobs.sqlite", "checkpoints", "embeddings", "owner.json", "served/v*.bundle"),
-        *("reconnects", "releases", "served/v*.bounds", "witness.sqlite"),
+        *("releases", "served/v*.bounds", "witness.sqlite"),
     },
-    COORDINATOR: {"checkpoint_setting", "dashboard.json", "ledger.sqlite", "reconnects", "shared"},
+    COORDINATOR: {"checkpoint_setting", "dashboard.json", "ledger.sqlite", "shared"},
 }
 
 

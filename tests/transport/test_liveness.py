@@ -38,6 +38,9 @@ class Target:
     def count_uploads(self):
         return 0
 
+    def compute_probe_delay(self):
+        return 0.0
+
     def send_probe(self):
         self.probe_count += 1
         self.add_counts(sent_bytes=32, acked_bytes=32 * self.is_acknowledging)

@@ -1,7 +1,6 @@
 """P3, counted by nftables over both coordinators, from a round's opening until long before the next."""
 
 import json
-import re
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,7 @@ from pathlib import Path
 
 from benchmarks.faults.directed import model, register_schedule
 from benchmarks.faults.directed.network import TIMEOUT_S
+from peermoe.ledger.batch import count_batch_bytes
 from peermoe.ledger.log import BatchLog
 from peermoe.ledger.witness import DATABASE_NAME
 from peermoe.testing.checker.byte_counter import run_nft
@@ -39,7 +39,7 @@ def open_server_counter(network):
 
 
 def run_round(network, round_number):
-    """It polls the logs, because ledger reads would use up a small network's optional bytes."""
+    """It polls the logs, because ledger reads would use up a small network's spare tokens."""
     network.call_coordinator("POST", f"/v1/rounds?round={round_number}")
     message = f"round {round_number} closed"
     wait_until(
@@ -102,10 +102,6 @@ def reset_coordinator_connections(network):
 
 
 def restart_in_loop(network, list_fault_targets, restart_nodes, round_count=0):
-    # With their true `round_interval_s`, these clinics would be killed before their first SYN.
-    for name in network.clinic_names:
-        path = Path(network.nodes[name].config_file)
-        path.write_text("round_interval_s = 0\n" + re.sub("round_interval_s = .*", "", path.read_text()))
     result = {"restart_count": 0}
     with count_server_bytes(network, result, round_count) as deadline:
         while time.monotonic() < deadline:
@@ -140,21 +136,11 @@ def wipe_clinics_in_loop(network):
 
 def restart_with_disks(network, *names):
     network.kill_nodes(*names)
-    start_without_clinic_limits(network, names)
+    network.start_nodes(*names)
 
 
 def wipe_clinics(network, *names):
     network.replace_disks(dict.fromkeys(names))
-    start_without_clinic_limits(network, names)
-
-
-def start_without_clinic_limits(network, names):
-    """A clinic with a blob store and no stored counts dials at once, so the coordinator must limit it."""
-    for name in set(names).intersection(network.clinic_names):
-        directory = Path(network.nodes[name].state_directory)
-        directory.mkdir(exist_ok=True)
-        (directory / "blobs.sqlite").touch()
-        (directory / "reconnects" / "coordinators.v1").unlink(missing_ok=True)
     network.start_nodes(*names)
 
 
@@ -205,55 +191,37 @@ def submit_to_further_experts(network):
 def count_recovery_bytes(network):
     path = Path(network.nodes[network.witness_host_names[0]].state_directory, DATABASE_NAME)
     with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
-        return BatchLog(database).count_tail_bytes(0)
+        log = BatchLog(database)
+        return count_batch_bytes(log.read_batches(log.get_position().snapshot_index, 1 << 30))
 
 
-@register_schedule(interval_s=3600, row_count=10)
-def grow_ledger_until_rounds_shrink(network):
-    """Once the ledger's reserve leaves too few optional bytes, a clinic trains its two experts in turn."""
-    clinic, experts_by_round = network.outbound_names[0], []
-    allowance_bytes = network.get_status()["allowance_bytes"]
-
-    def list_round_records(kind, round_number):
-        # Without optional bytes, committed records are served, but the ledger's end is not confirmed.
-        network.follow_ledger()
-        return [item for item in network.records if (item["type"], item.get("round")) == (kind, round_number)]
-
-    for round_number in range(2, 100):
+@register_schedule(interval_s=60, row_count=10)
+def grow_ledger_of_a_small_model(network):
+    """Rounds wait for tokens once the ledger's snapshots are large, and still train every expert."""
+    allowance_bytes, result = network.get_status()["allowance_bytes"], {}
+    for round_number in range(2, 40):
         submit_to_further_experts(network)
+        started_at = time.monotonic()
         with open_server_counter(network) as get_byte_count:
             run_round(network, round_number)
-            byte_count = get_byte_count()
-        assert byte_count < allowance_bytes, f"P3: {byte_count} server bytes"
-        wait_until(partial(list_round_records, "round_closed", round_number), TIMEOUT_S)
-        experts_by_round.append(
-            {
-                record["expert"]
-                for record in list_round_records("version_committed", round_number)
-                if any(entry["contribution_id"].startswith(clinic) for entry in record["contributions"])
-            }
+            result["server_bytes"] = byte_count = get_byte_count()
+        assert byte_count < allowance_bytes * max((time.monotonic() - started_at) / 60, 1), (
+            f"P3: {byte_count}"
         )
-        if experts_by_round[-4:] == [{0}, {1}, {0}, {1}]:
-            return {"rounds": round_number, "server_bytes": byte_count}
-    raise AssertionError(f"{clinic} never alternated between experts 0 and 1: {experts_by_round}")
+    records = wait_until(partial(network.list_records, "version_committed", round=round_number), TIMEOUT_S)
+    assert {record["expert"] for record in records} >= set(model.TRAINED_EXPERTS)
+    return result
 
 
-# A witness delays each refusal by a twentieth of a period, so hourly rounds would exceed the timeout.
 @register_schedule(interval_s=60, row_count=32, arguments=("--round-deadline", 10))
-def wipe_coordinator_until_recovery_is_refused(network):
-    """Witnesses refuse repeated long recoveries for at most a period, and the ledger is then complete."""
-    name, period_s = network.get_active_name(), 60 + 2 * 10
-
-    def list_refusal_delays():
-        return [
-            int(delay) for delay in re.findall(r"repeated recoveries .* in (\d+) s", network.read_log(name))
-        ]
+def wipe_coordinator_until_recovery_waits(network):
+    """Repeated long recoveries wait for tokens, and the ledger is then complete."""
+    name, period_s = network.get_active_name(), 60
 
     def is_active():
         return network.call_node(name, "GET", "/v1/status?confirm=false", timeout_s=2)[0] == 200
 
     network.stop_load()
-    # With a read of less than two handshakes per clinic, the handshakes' back-off may apply first.
     while count_recovery_bytes(network) < 11_000 * len(network.clinic_names):
         submit_to_further_experts(network)
         run_round(network, network.get_status()["round"] + 1)
@@ -261,16 +229,18 @@ def wipe_coordinator_until_recovery_is_refused(network):
     expected, wipe_count = network.list_records("version_committed"), 0
     last_round = network.get_status()["round"]
     network.kill_nodes(network.get_standby_name())
-    while not list_refusal_delays():
-        assert wipe_count < 30, f"no refusal after {wipe_count} recoveries"
-        network.wipe_nodes(name)
-        wipe_count += 1
-        wait_until(lambda: list_refusal_delays() or is_active(), TIMEOUT_S, "a recovery or its refusal")
-    assert wipe_count > 1, "the first recovery was refused"
-    delay_s = max(list_refusal_delays())
-    assert delay_s <= period_s, f"a refusal for {delay_s} s exceeds the period of {period_s} s"
-    wait_until(is_active, delay_s + TIMEOUT_S, "the recovery after the refusal")
-    # The history's copy can take several refills of the token bucket, and rounds are shorter than periods.
+    started_at, delay_s = time.monotonic(), 0.0
+    with open_server_counter(network) as get_byte_count:
+        while wipe_count < 10:
+            network.wipe_nodes(name)
+            wipe_count, wiped_at = wipe_count + 1, time.monotonic()
+            wait_until(is_active, period_s + TIMEOUT_S, "the recovery")
+            delay_s = max(delay_s, time.monotonic() - wiped_at)
+        byte_count, period_count = get_byte_count(), max((time.monotonic() - started_at) / period_s, 1)
+    assert byte_count < period_count * network.get_status()["allowance_bytes"], (
+        f"P3: {byte_count} server bytes"
+    )
+    # The history's copy can take the tokens of several rounds.
     network.resume_training()
     for round_number in range(last_round + 1, last_round + 5):
         run_round(network, round_number)

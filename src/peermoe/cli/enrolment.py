@@ -5,7 +5,6 @@ import io
 import ipaddress
 import re
 import sys
-import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Annotated
@@ -14,7 +13,6 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
-from peermoe.clinic.reconnect_record import ReconnectRecord, ReconnectRecordFile
 from peermoe.config import (
     ClinicConfig,
     CoordinatorConfig,
@@ -39,7 +37,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
-from peermoe.protocol.byte_limits import check_aggregation_size, check_model_size, check_reserve_sum
+from peermoe.protocol.byte_limits import check_model_size, estimate_restart_wait_s
 from peermoe.storage.files import replace_file
 from peermoe.text_files import read_text
 
@@ -156,9 +154,7 @@ def create_network(
     def check_genesis(genesis: NetworkCreated) -> None:
         if matching is not None:
             create_matcher(matching, genesis.model)
-        check_model_size(genesis, rounds.minimum_clinics, rounds)
-        check_reserve_sum(genesis, rounds, standby_count=len(host) - 1)
-        check_aggregation_size(genesis, rounds, len(host) - 1, compute_update_layout(genesis.model))
+        check_model_size(genesis, rounds.minimum_clinics, rounds, compute_update_layout(genesis.model))
 
     network_options = NetworkOptions(
         name=name,
@@ -175,12 +171,15 @@ def create_network(
         export_file=from_export,
     )
     config_file = initialise_network(directory.absolute(), network_options, check_genesis)
+    wait_s = estimate_restart_wait_s(load_genesis(load_coordinator_config(config_file).genesis_file), rounds)
     typer.echo(
         f"Created the network in {directory}. Back it up: ca.key cannot be replaced.\n"
         f"Start the coordinator: peermoe coordinator run --config {config_file}\n"
         f"Invite the {witnesses} witnesses' clinics first: peermoe invite --config {config_file} "
         "--witness witness-1=CLINIC ...\n"
-        "A network needs 3 inbound clinics to start, and 5 to make progress through a failure."
+        "A network needs 3 inbound clinics to start, and 5 to make progress through a failure.\n"
+        f"A restarted clinic waits {wait_s:.1f} s before it connects, which keeps the coordinator's traffic "
+        "within its allowance. Larger experts or a shorter round interval shorten that."
     )
     if from_export:
         typer.echo(
@@ -388,7 +387,4 @@ def join_as_clinic(
     if result.was_enrolled:
         typer.echo(f"The settings in {result.config_file} were kept. Restart the node.")
     else:
-        # Without this record, the first start would wait as after the loss of a disk.
-        state_directory = load_config(result.config_file, ClinicConfig).state_directory
-        ReconnectRecordFile(state_directory).write_record(ReconnectRecord(connected_at=time.time()))
         typer.echo(f"Start the node: peermoe clinic run --config {result.config_file}")

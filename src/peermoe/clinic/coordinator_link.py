@@ -6,7 +6,8 @@ The clinic stays connected to the standbys too, so a takeover moves the session 
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -14,7 +15,7 @@ import msgspec
 
 from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer
 from peermoe.clinic.report_delay import ReportDelay
-from peermoe.clinic.request_limit import RequestLimit
+from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import TokenSet
 from peermoe.protocol import link
@@ -24,12 +25,13 @@ from peermoe.protocol.control import (
     Declare,
     Hello,
     Problem,
-    Refusal,
+    RequestHeads,
+    RoundOpen,
     Welcome,
-    Withdraw,
 )
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.transport.connection import Connection
+from peermoe.transport.limiter import HANDSHAKE_BYTES, Priority
 from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
@@ -41,12 +43,14 @@ _MAX_FRAME_BYTES = 128 << 20
 _LINK_DECODER = msgspec.msgpack.Decoder(link.CoordinatorLinkMessage)
 # Reports that arise within this time share one frame.
 _BATCH_DELAY_S = TICK_S / 10
+# What the coordinator sends for an API delta, for a head, and at least for a message.
+_DECLARATION_BYTES, _HEAD_BYTES, _ANSWER_BYTES = 2500, 300, 150
+# A message that is repeated more often leaves the bucket's reserve to new ones.
+_MAX_PROMPT_COUNT, _MAX_COUNTED_KEYS = 3, 4096
 
 
 class CoordinatorLink:
-    def __init__(
-        self, dialer: CoordinatorDialer, addresses: Sequence[str], witness_name: str | None = None
-    ) -> None:
+    def __init__(self, dialer: CoordinatorDialer, addresses: Sequence[str]) -> None:
         self.dialer = dialer
         self.connection: Connection | None = None
         self.joined_sequence: int | None = None
@@ -57,25 +61,20 @@ class CoordinatorLink:
         self._report_delay = ReportDelay(_BATCH_DELAY_S)
         self.changed = dialer.changed
         self._addresses = addresses
-        self._witness_names = [witness_name] if witness_name else []
         self._loop = asyncio.get_running_loop()
         self._create_hello: Callable[[], Hello]
         self._connected_addresses: dict[Connection, str] = {}
         self._active_epochs: dict[Connection, int] = {}
-        self._limit = RequestLimit()
-        # The active coordinator's connection while the Hello waits for its token bucket.
-        self._waiting_connection: Connection | None = None
+        # Messages that no round awaits, until the limiter has spare tokens. A newer one replaces its key's.
+        self._optional_messages: dict[Hashable, ClinicMessage] = {}
+        self._declaration_counts: Counter[Hashable] = Counter()
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
-        self._disconnected_at = math.inf
+        self._started_at, self._disconnected_at = self._loop.time(), math.inf
 
     @property
     def is_revoked(self) -> bool:
         return self.dialer.is_revoked
-
-    @property
-    def allows_requests(self) -> bool:
-        return not self._limit.is_exhausted
 
     @property
     def report_delay_s(self) -> float:
@@ -84,9 +83,7 @@ class CoordinatorLink:
     async def maintain_session(self, create_hello: Callable[[], Hello]) -> None:
         self._create_hello = create_hello
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._charge_keepalives())
-            tasks.create_task(self.dialer.report_reconnections(lambda: self.connection))
-            tasks.create_task(self.dialer.search_active_coordinator(list(dict.fromkeys(self._addresses))))
+            tasks.create_task(self._retry_optional_messages())
             for address in dict.fromkeys(self._addresses):
                 tasks.create_task(
                     self.dialer.maintain_connection(address, partial(self._serve_connection, address))
@@ -98,35 +95,17 @@ class CoordinatorLink:
         if message is None or isinstance(message, link.CompressedFrame):
             if connection is not self.connection:
                 return []
-            self._charge_frame(connection, body)
             frame = link.decompress_frame(message.frame, _MAX_FRAME_BYTES) if message else body
             messages = _MESSAGES_DECODER.decode(frame)
             for item in messages:
-                if isinstance(item, Refusal):
-                    self._limit.record_refusal(item)
+                if type(item) is RoundOpen and item.deadline_s > self.dialer.limiter.period_s:
+                    self.dialer.limiter.set_period(item.deadline_s)
             return messages
         if isinstance(message, link.Active) and connection in self._connected_addresses:
             self._active_epochs[connection] = message.epoch
             self._choose_session()
-        elif isinstance(message, link.Tokens) and connection is self.connection:
-            for waiting in self._limit.add_tokens(message.byte_count):
-                self._queue_message(waiting, 0.0)
-            self._request_tokens()
         elif isinstance(message, link.ApiTokens) and connection is self.connection:
-            self._charge_frame(connection, body)
             self.add_api_tokens(message.token_set)
-        elif isinstance(message, link.LedgerOutage):
-            self.dialer.record_outage(connection, message.duration_s)
-        elif isinstance(message, link.ResetReconnectLimit) and (
-            connection in (self.connection, self._waiting_connection) or self.is_revoked
-        ):
-            self.dialer.reset_limits(message.period_s, message.scale, message.clinic_count)
-            if connection is self.connection:
-                self.dialer.set_active_address(self._connected_addresses[connection])
-            forwarded = msgspec.structs.replace(message, names=message.names + self._witness_names)
-            self.dialer.forward_reset(connection, forwarded)
-            self._choose_session()
-            self.changed.notify_waiters()
         return []
 
     def add_api_tokens(self, token_set: TokenSet) -> None:
@@ -140,60 +119,95 @@ class CoordinatorLink:
         self.add_api_tokens(TokenSet())  # Any `ApiTokens` precedes the Welcome.
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
         self._report_delay = ReportDelay(max(welcome.report_delay_s, _BATCH_DELAY_S))
-        self.dialer.probe_interval_s = self.dialer.idle_probe_s = welcome.probe_interval_s
-        self.dialer.min_timeout_s = welcome.max_answer_delay_s
+        self.dialer.limiter.set_period(welcome.period_s)
+        self.dialer.min_timeout_s, self.dialer.clinic_count = welcome.max_answer_delay_s, welcome.clinic_count
         self.changed.notify_waiters()
         # The first drop turns keepalives on. Each connection that was open by then may add another.
         if self.dialer.idle_drop_count > 2 * len(self._addresses):
             message = "a NAT, firewall or proxy drops idle connections despite keepalives; raise its timeout"
             self.report_problem("idle_connection_dropped", message)
-        self._request_tokens()
         self._flush_messages()
 
     def estimate_redial_s(self) -> int:
         """Return the longest time between two attempts, after an outage as long as the last one."""
+        if self.joined_sequence is None and self._disconnected_at == math.inf:
+            # Clinics that have started with this one may need the tokens of two more handshakes.
+            wait_s = 2 * HANDSHAKE_BYTES / self.dialer.limiter.refill_rate
+            return int(min(wait_s, self._loop.time() - self._started_at))
         outage_s = max(self._loop.time() - self._disconnected_at, 0)
         return int(self.dialer.compute_max_redial_s(outage_s))
 
     def describe_wait(self) -> str:
-        if self._waiting_connection:
-            return "connected; the session waits until the byte allowance has covered earlier reconnections"
         if self._connected_addresses:
             return "connected; the coordinator waits for its witnesses"
         return self.dialer.last_error
 
     def check_allowance(self) -> None:
-        if not self.allows_requests:
-            raise RefusalError(
-                "coordinator_unreachable", "the coordinator's byte allowance is used up until the next round"
-            )
+        """Raise RefusalError if another API delta would wait long for the limiter."""
+        limiter = self.dialer.limiter
+        waiting_count = sum(not self._is_repeated(key) for key in self._optional_messages)
+        missing_bytes = waiting_count * _DECLARATION_BYTES - limiter.count_spare_tokens()
+        if missing_bytes > STALL_S * limiter.refill_rate:
+            wait_s = missing_bytes / limiter.refill_rate
+            message = f"the coordinator's byte allowance is used up; retry in {wait_s:.0f} s"
+            raise RefusalError("coordinator_unreachable", message)
 
     def send_message(self, message: ClinicMessage, delay_s: float = _BATCH_DELAY_S) -> None:
-        """Send within `delay_s`, if the request limit admits it. Senders repeat their messages on Welcome."""
-        if self.connection:
-            for part in self._limit.split_message(message):
-                self._queue_message(part, delay_s)
-            self._request_tokens()
+        """Send within `delay_s`, unless the limiter delays it. Senders repeat their messages on Welcome."""
+        if self.connection is None:
+            return
+        if (key := _get_optional_key(message)) is not None and (
+            key in self._optional_messages or not self._pay_for_message(self.connection, message)
+        ):
+            self._optional_messages[key] = message
+            self.changed.notify_waiters()
+        else:
+            self._queue_message(message, delay_s)
+
+    def _is_repeated(self, key: Hashable) -> bool:
+        return self._declaration_counts[key] >= _MAX_PROMPT_COUNT
+
+    def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:
+        if isinstance(message, Declare):
+            if not message.needs_holders:
+                return True
+            if (
+                self._is_repeated(message.declaration)
+                and self.dialer.limiter.count_tokens(Priority.REFILL) <= 0
+            ):
+                return False
+            if len(self._declaration_counts) > _MAX_COUNTED_KEYS:
+                self._declaration_counts.clear()
+            is_paid = connection.pay_peer(
+                _DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)
+            )
+            self._declaration_counts[message.declaration] += is_paid
+            return is_paid
+        head_count = len(message.experts) if isinstance(message, RequestHeads) else 0
+        return connection.pay_peer(_ANSWER_BYTES + _HEAD_BYTES * head_count)
+
+    async def _retry_optional_messages(self) -> None:
+        while await self.changed.wait_until(lambda: self._optional_messages):
+            # A backlog's declarations share a frame and a commit.
+            await asyncio.sleep(STALL_S / 2 if len(self._optional_messages) > 1 else 2 * TICK_S)
+            for key, message in list(self._optional_messages.items()):
+                if self.connection and self._pay_for_message(self.connection, message):
+                    self._queue_message(self._optional_messages.pop(key), 0.0)
 
     def _queue_message(self, message: ClinicMessage, delay_s: float) -> None:
-        if self._limit.admit_message(message):
-            self._report_delay.count_message(message)
-            self._queue.append(message)
-            if self._loop.time() + delay_s < self._flush_due_at:
-                self._flush_due_at = self._loop.time() + delay_s
-                self._loop.call_later(delay_s, self._flush_messages)
-        elif isinstance(message, Declare) and message.round is not None and self._limit.is_exhausted:
-            # The round must not wait for a declaration that waits for the round's close.
-            self._queue_message(Withdraw(message.round, message.declaration.expert), 0.0)
+        self._report_delay.count_message(message)
+        self._queue.append(message)
+        if self._loop.time() + delay_s < self._flush_due_at:
+            self._flush_due_at = self._loop.time() + delay_s
+            self._loop.call_later(delay_s, self._flush_messages)
 
-    async def call_coordinator(self, request: msgspec.Struct, response_type: type[T], byte_count: int) -> T:
-        """`byte_count` estimates the call's cost in tokens. Raises OSError or RefusalError."""
-        if byte_count:
-            self.check_allowance()
+    async def call_coordinator(self, request: msgspec.Struct, response_type: type[T]) -> T:
+        """Raises OSError or RefusalError."""
+        if self.connection and self.connection.is_throttled:
+            # Otherwise each caller that times out would leave its request in the queue.
+            await self.dialer.limiter.wait_for_tokens(HANDSHAKE_BYTES)
         if self.connection is None:
             raise ConnectionError(self.describe_wait())
-        self._limit.spend_bytes(byte_count)
-        self._request_tokens()
         return await self.connection.call_peer(request, response_type, is_watched=False)
 
     def report_problem(self, code: str, message: str, *, is_at_limit: bool = False) -> None:
@@ -208,12 +222,10 @@ class CoordinatorLink:
         self._connected_addresses[connection] = address
         connection.send_notification(link.Connected())
         await self.dialer.wait_for_disconnect(
-            connection,
-            SILENCE_TIMEOUT_S,
-            is_active=lambda: connection in (self.connection, self._waiting_connection),
+            connection, SILENCE_TIMEOUT_S, is_active=lambda: connection is self.connection
         )
         self._active_epochs.pop(connection, None)
-        if connection in (self.connection, self._waiting_connection):
+        if connection is self.connection:
             self._disconnected_at = self._loop.time()
             self.dialer.start_outage()
             self._choose_session()
@@ -221,55 +233,17 @@ class CoordinatorLink:
 
     def _choose_session(self) -> None:
         chosen = max(self._active_epochs, key=self._active_epochs.__getitem__, default=None)
-        if self._postpone_hello(chosen):
-            chosen = None
         if chosen is self.connection:
             return
         if previous := self.connection:
             self._active_epochs.pop(previous, None)
             previous.abort()
         self.connection, self.is_welcomed, self._queue = chosen, False, []
-        self._limit.start_session()
-        self.dialer.session = chosen
+        self._optional_messages.clear()
+        self._declaration_counts.clear()
         self.changed.notify_waiters()
         if chosen:
-            frame = link.compress_frame([self._create_hello()])
-            chosen.send_notification(link.OpenSession(frame, self._take_unmetered_bytes(chosen)))
-            self._charge_frame(chosen, frame)
-
-    def _postpone_hello(self, connection: Connection | None) -> bool:
-        """Return whether the Hello must wait. The coordinator is then asked to cover the earlier ones."""
-        delay_s = self.dialer.compute_hello_delay(self._connected_addresses[connection]) if connection else 0
-        if connection and delay_s and connection is not self._waiting_connection:
-            connection.send_notification(link.ReportReconnects(self._take_unmetered_bytes(connection)))
-            self._loop.call_later(delay_s + TICK_S, self._choose_session)
-            self.changed.notify_waiters()
-        self._waiting_connection = connection if delay_s else None
-        return delay_s > 0
-
-    def _take_unmetered_bytes(self, connection: Connection) -> int:
-        address, epoch = self._connected_addresses[connection], self._active_epochs[connection]
-        return self.dialer.take_unmetered_bytes(address, epoch)
-
-    async def _charge_keepalives(self) -> None:
-        dialer = self.dialer
-        await self.changed.wait_until(lambda: dialer.idle_drop_count)
-        while True:
-            dialer.allows_keepalives = self._limit.has_tokens
-            self._limit.spend_bytes(dialer.allows_keepalives * dialer.count_keepalive_bytes())
-            self._request_tokens()
-            await asyncio.sleep(dialer.probe_interval_s)
-
-    def _charge_frame(self, connection: Connection, frame: bytes) -> None:
-        """Only the Hello and the Welcome are costs of a reconnection. Later frames have other reserves."""
-        if not self.is_welcomed:
-            address, epoch = self._connected_addresses[connection], self._active_epochs[connection]
-            self.dialer.add_session_bytes(address, epoch, len(frame))
-            self.changed.notify_waiters()
-
-    def _request_tokens(self) -> None:
-        if self.connection and self.is_welcomed and self._limit.should_request_tokens():
-            self.connection.send_notification(link.RequestTokens(self._limit.count_waiting_bytes()))
+            chosen.send_notification(link.CompressedFrame(link.compress_frame([self._create_hello()])))
 
     def _flush_messages(self) -> None:
         self._flush_due_at = math.inf
@@ -279,3 +253,15 @@ class CoordinatorLink:
             self.connection.send_notification(
                 link.CompressedFrame(link.compress_frame(messages)) if is_backlog else messages
             )
+
+
+def _get_optional_key(message: ClinicMessage) -> Hashable | None:
+    """Return None for a message that must not wait for spare tokens."""
+    match message:
+        case Declare(round=None):
+            return message.declaration
+        case Problem():
+            return message.code
+        case RequestHeads():
+            return RequestHeads
+    return None

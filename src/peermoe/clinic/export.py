@@ -4,7 +4,6 @@ import logging
 from typing import NamedTuple
 
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.request_limit import HEAD_BYTES, MESSAGE_BYTES
 from peermoe.durations import HTTP_TIMEOUT_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.model.tensor_file import FileContent
@@ -59,10 +58,9 @@ async def _assemble_export(node: ClinicNode, is_personal: bool) -> Export:
 
 
 async def _fetch_heads(node: ClinicNode) -> SharedHeads | None:
-    byte_count = MESSAGE_BYTES + HEAD_BYTES * len(node.model.experts)
     try:
         async with limit_running_time(STALL_S):
-            return await node.context.link.call_coordinator(ListSharedHeads(), SharedHeads, byte_count)
+            return await node.context.link.call_coordinator(ListSharedHeads(), SharedHeads)
     except (OSError, RefusalError) as error:
         logger.warning("the export has this clinic's last known versions: %s", error)
         return None

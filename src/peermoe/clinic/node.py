@@ -26,7 +26,6 @@ from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.clinic.precomputation import RoundPrecomputation
 from peermoe.clinic.reachability import ReachabilityReporter, probe_peers
-from peermoe.clinic.reconnect_record import ReconnectRecordFile
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
 from peermoe.clinic.rounds import RoundDriver
@@ -41,8 +40,7 @@ from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
-from peermoe.protocol.byte_limits import estimate_byte_limits
-from peermoe.protocol.reconnects import ReconnectRateLimiter, compute_clinic_allowance
+from peermoe.protocol.byte_limits import compute_clinic_allowance, estimate_period_s
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
@@ -50,6 +48,7 @@ from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, BoundsRecorder
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint, Peer
+from peermoe.transport.limiter import ByteLimiter
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +84,12 @@ class ClinicNode:
             tasks,
             config.source_host,
             streams=environment.network,
+            limiter=ByteLimiter(
+                compute_clinic_allowance(genesis),
+                estimate_period_s(genesis, config.round_interval_s, config.round_deadline_s),
+                is_clinic=True,
+                certificate_age_s=abs(environment.get_wall_time() - enrolled_at),
+            ),
         )
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
@@ -93,8 +98,6 @@ class ClinicNode:
         self.spec, packages = storage.definition.spec, storage.packages
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
         worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
-        record_file = ReconnectRecordFile(config.state_directory, environment)
-        record = record_file.load_record(enrolled_at)
         store = BlobStore(
             config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks, environment
         )
@@ -110,20 +113,8 @@ class ClinicNode:
             slot_count=config.upload_slots,
         )
         exchange.read_public = self._read_public_blob
-        limiter = ReconnectRateLimiter(
-            compute_clinic_allowance(genesis), config.round_interval_s, environment.get_precise_time
-        )
-        standby_count = len(set(config.coordinator_addresses)) - 1
-        limits = estimate_byte_limits(genesis, config.round_interval_s, standby_count)
-        deadline_s = config.round_deadline_s
-        period_s = config.round_interval_s + 2 * deadline_s if deadline_s else limiter.period_s
-        limiter.set_period(period_s, limits.backoff_scale)
         witness_name = environment.network.load_identity(config.witness).name if config.witness else None
-        dialer = CoordinatorDialer(self.endpoint, limiter, record, environment)
-        dialer.idle_probe_s = limits.idle_probe_s
-        dialer.certificate_age_s = abs(environment.get_wall_time() - enrolled_at)
-        tasks.start_service(dialer.maintain_record(record_file))
-        link = CoordinatorLink(dialer, config.coordinator_addresses, witness_name)
+        link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
         self.context = context = ClinicContext(
             name, genesis, layout, codec, packages, tasks, worker, store, exchange, link, environment
         )

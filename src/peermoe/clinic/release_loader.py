@@ -18,7 +18,6 @@ from peermoe.ledger.promotions import Promotion
 from peermoe.model.evaluation import OutcomeCounts, count_outcomes
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.prediction import concatenate_predictions
-from peermoe.protocol.byte_limits import estimate_release_query_bytes
 from peermoe.protocol.control import DescribeRelease, ReleaseBlob, ReleaseContents
 from peermoe.protocol.link import CompressedFrame, decompress_frame
 from peermoe.runtime.timeouts import limit_running_time
@@ -68,16 +67,18 @@ class ReleaseLoader:
         return await self._fetch_contents(name, await self._query_contents(DescribeRelease(name)))
 
     async def fetch_promotion(self, promotion: Promotion) -> dict[int, ReleaseBlob]:
-        """Like `fetch_release`, but it needs no tokens."""
-        request = DescribeRelease(promotion.release, promotion.version, self._context.link.allows_requests)
+        """Like `fetch_release`, but it needs no confirmed read."""
+        request = DescribeRelease(promotion.release, promotion.version)
         if promotion not in self._promoted_contents:
-            # Without tokens, repeats after a timeout would have no reserve.
-            contents = await self._query_contents(request, has_timeout=request.is_prepaid)
+            contents = await self._query_contents(request, has_timeout=False)
             self._promoted_contents, self._retry_count = {promotion: contents}, 0
         else:
-            # Only the holders can have changed. Without tokens, queries for them back off exponentially.
+            # Only the holders can have changed. Without spare tokens, these queries back off exponentially.
             self._retry_count += 1
-            if request.is_prepaid or self._retry_count.bit_count() == 1:
+            if (
+                self._context.link.dialer.limiter.count_spare_tokens() > 0
+                or self._retry_count.bit_count() == 1
+            ):
                 with suppress(RefusalError):
                     self._promoted_contents[promotion] = await self._query_contents(request)
         return await self._fetch_contents(promotion.release, self._promoted_contents[promotion])
@@ -94,10 +95,9 @@ class ReleaseLoader:
         return {}
 
     async def _query_contents(self, request: DescribeRelease, has_timeout: bool = True) -> ReleaseContents:
-        byte_count = request.is_prepaid * estimate_release_query_bytes(self._context.genesis)
         try:
             async with limit_running_time(HTTP_TIMEOUT_S) if has_timeout else nullcontext():
-                answer = await self._context.link.call_coordinator(request, CompressedFrame, byte_count)
+                answer = await self._context.link.call_coordinator(request, CompressedFrame)
         except OSError as error:
             message = f"release {request.release} is not known: {error}"
             raise RefusalError("coordinator_unreachable", message) from error

@@ -21,9 +21,6 @@ from peermoe.runtime.timeouts import limit_running_time
 
 logger = logging.getLogger(__name__)
 
-# Upper estimates of server bytes: the call with its commit, and each record on five witnesses.
-_CALL_BYTES, _RECORD_BYTES = 4000, 1000
-
 
 class ClinicTokenStore(TokenStore):
     def __init__(self, admin_token_file: Path, get_ledger_set: Callable[[], TokenSet | None]) -> None:
@@ -94,10 +91,9 @@ class TokenRevocations:
     async def _commit_file(self, file_set: TokenSet) -> None:
         if not self._link.is_welcomed:
             raise RefusalError("coordinator_unreachable", self._link.describe_wait())
-        byte_count = _CALL_BYTES + _RECORD_BYTES * (1 + len(file_set.tokens))
         try:
             async with limit_running_time(HTTP_TIMEOUT_S / 2):
-                answer = await self._link.call_coordinator(ImportApiTokens(file_set), ApiTokens, byte_count)
+                answer = await self._link.call_coordinator(ImportApiTokens(file_set), ApiTokens)
         except OSError as error:
             message = f"the coordinator does not answer: {str(error) or type(error).__name__}"
             raise RefusalError("coordinator_unreachable", message) from error

@@ -4,7 +4,7 @@ import math
 from functools import partial
 from pathlib import Path
 
-from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer, format_limiter_key
+from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer
 from peermoe.clinic.state_owner import StateOwner
 from peermoe.clinic.witness_store import WitnessStore
 from peermoe.config import Credentials
@@ -16,7 +16,6 @@ from peermoe.ledger.witness import (
     Append,
     ProbeHolder,
     Promise,
-    ReadBatches,
     ReleaseLease,
     RenewLease,
     WitnessReply,
@@ -25,13 +24,6 @@ from peermoe.ledger.witness import (
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import Timer
 from peermoe.transport.connection import Connection
-
-# The limiter's key for the reads of all coordinators' recoveries.
-_RECOVERY_KEY = "recoveries"
-# A round's batches, which an intact copy may lack.
-_SHORT_READ_BYTES_PER_CLINIC = 3000
-# A recovery that is over its limit gets this many refusals in a period.
-_REFUSAL_COUNT = 20
 
 
 class WitnessLink:
@@ -58,19 +50,15 @@ class WitnessLink:
         self._holder: Connection | None = None
         self._grace_timer: Timer | None = None
         self._is_lease_expired = False
-        # The connections whose recovery is counted under `_RECOVERY_KEY`.
-        self._charged_connections: set[Connection] = set()
         for address in self._ranked_addresses:
             serve = partial(self._serve_coordinator, address)
             tasks.start_service(dialer.maintain_connection(address, serve, credentials))
-        # A revoked clinic has no session that could report this witness's connections.
-        tasks.start_service(dialer.report_reconnections(lambda: self._holder if dialer.is_revoked else None))
 
     def require_owner(self, owner: StateOwner) -> None:
         self._store.require_owner(owner)
 
     async def serve_request(self, connection: Connection, request: WitnessRequest) -> WitnessReply | None:
-        if (address := self._addresses.get(connection)) is None:
+        if connection not in self._addresses:
             raise RefusalError("forbidden", "this connection does not belong to the witness")
         if isinstance(request, RenewLease):
             self._terms[connection] = request
@@ -82,46 +70,11 @@ class WitnessLink:
         if isinstance(request, ProbeHolder):
             self._probe_holder()
             return None
-        if isinstance(request, Promise):
-            await self._admit_recovery(connection, request)
         reply = await self._store.handle_request(request)
         is_leading = isinstance(request, Promise | Append) and request.epoch > 0 and reply.is_accepted
         if is_leading and connection is not self._holder and connection in self._addresses:
             self._set_holder(connection)
-        is_recovery_read = isinstance(request, ReadBatches) and not request.is_backward
-        if reply.batches and is_recovery_read and connection not in self._charged_connections:
-            # A recovery's reads precede the first commit, which records the token bucket's level.
-            self._dialer.limiter.add_bytes(
-                format_limiter_key(address, self._credentials),
-                sum(len(batch.payload) for batch in reply.batches),
-            )
         return reply
-
-    async def _admit_recovery(self, connection: Connection, promise: Promise) -> None:
-        """Every witness of the quorum counts a long read, whichever one serves it. Raises RefusalError."""
-        dialer, limiter = self._dialer, self._dialer.limiter
-        delay_s = limiter.compute_delay([_RECOVERY_KEY])
-        if promise.stored_index is None or connection in self._charged_connections:
-            return
-        # Only the candidate that has won a quorum's promises sends poll 1.
-        if not (delay_s or promise.poll):
-            return
-        clinic_bytes = await self._store.count_tail_bytes(promise.stored_index) // dialer.clinic_count
-        if clinic_bytes <= _SHORT_READ_BYTES_PER_CLINIC:
-            return
-        await dialer.changed.wait_until(
-            lambda: not limiter.compute_delay([_RECOVERY_KEY]) or connection not in self._addresses,
-            min(delay_s, limiter.period_s / _REFUSAL_COUNT),
-        )
-        if delay_s := limiter.compute_delay([_RECOVERY_KEY]):
-            raise RefusalError(
-                "allowance_used",
-                f"repeated recoveries have used up the byte allowance; the next may start in {delay_s:.0f} s",
-            )
-        if promise.poll and connection in self._addresses:
-            self._charged_connections.add(connection)
-            limiter.add_bytes(_RECOVERY_KEY, clinic_bytes)
-            dialer.changed.notify_waiters()
 
     async def _serve_coordinator(self, address: str, connection: Connection) -> None:
         self._addresses[connection] = address
@@ -139,7 +92,6 @@ class WitnessLink:
             get_min_timeout=lambda: self._terms.get(connection, INITIAL_TERMS).grace_s,
         )
         del self._addresses[connection], self._sent_views[connection]
-        self._charged_connections.discard(connection)
         self._release_lease(connection)
 
     def _abort_connections(self) -> None:

@@ -81,11 +81,6 @@ class WitnessStore:
         self._changed.notify_waiters()
         return reply
 
-    async def count_tail_bytes(self, after_index: int) -> int:
-        return await self._run_operation(
-            lambda witness: witness.log.run_transaction(lambda: witness.log.count_tail_bytes(after_index))
-        )
-
     def _open_witness(self) -> Witness:
         self._database = self._environment.open_database(
             self._path, LOG_SCHEMA, is_durable=True, check=check_log_tail

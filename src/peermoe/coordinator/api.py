@@ -26,14 +26,6 @@ from peermoe.ledger.records import Record, encode_record_json
 from peermoe.protocol.reports import FleetView, RoundResult, Status
 
 _PAGE_BYTES = 256 << 10
-# POST routes whose every repeat costs server bytes. A resumption or a deletion follows one of them.
-_LIMITED_COMMANDS = {
-    "/v1/pause": "pause",
-    "/v1/releases": "release",
-    "/v1/releases/{name}/evaluations": "evaluation",
-    "/v1/promotions": "promotion",
-    "/v1/rollbacks": "rollback",
-}
 
 
 class _Page(msgspec.Struct):
@@ -88,14 +80,7 @@ class CoordinatorApi:
             ]
         )
         self.server.check_ready = self._monitor.check_ready
-        self.server.application.middlewares.extend((self._confirm_refusals, self._limit_commands))
-
-    @web.middleware
-    async def _limit_commands(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        resource = request.match_info.route.resource
-        name = _LIMITED_COMMANDS.get(resource.canonical) if resource and request.method == "POST" else None
-        with self._service.admit_command(name) if name else contextlib.nullcontext():
-            return await handler(request)
+        self.server.application.middlewares.append(self._confirm_refusals)
 
     @web.middleware
     async def _confirm_refusals(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -126,6 +111,7 @@ class CoordinatorApi:
             metrics |= {name: value for name, value in fields.items() if isinstance(value, int | float)}
             del metrics["server_bytes"]
             metrics["round_deadline_seconds"] = metrics.pop("round_deadline_s")
+            metrics["allowance_period_seconds"] = metrics.pop("allowance_period_s")
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
             metrics["catching_up_witness_count"] = len(status.catching_up_witnesses)
             metrics["problems_total"] = self._service.get_core().view.problem_count

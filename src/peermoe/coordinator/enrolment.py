@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from datetime import UTC, datetime
 from typing import Final
 
@@ -34,6 +35,7 @@ from peermoe.transport import tls
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import connect_socket
+from peermoe.transport.limiter import HANDSHAKE_BYTES
 from peermoe.transport.protocol_adapter import serve_protocol
 from peermoe.transport.stream import TlsStream
 
@@ -102,7 +104,7 @@ class EnrolmentListener:
         self._round_interval_s = config.rounds.interval_s
         self._round_deadline_s = compute_deadline(service.genesis, config.rounds, slowest_uplink_mbps=10.0)
         self._ledger = service.ledger
-        self._meter = service.meter
+        self._meter, self._limiter = service.meter, service.limiter
         self._endpoint = service.endpoint
         self._coordinator_address = config.listen_address
         # address -> the witness keys for which its claims have been read
@@ -170,7 +172,7 @@ class EnrolmentListener:
             try:
                 async with limit_running_time(OPERATION_TIMEOUT_S / 2):
                     with contextlib.ExitStack() as cleanup:
-                        connection = await self._endpoint.dial_node(address)
+                        connection = await self._endpoint.dial_coordinator(address)
                         cleanup.callback(connection.abort)
                         changes = await connection.call_peer(ReadClaims(), OfflineChanges, is_watched=False)
             except (OSError, RefusalError) as error:
@@ -230,8 +232,22 @@ class EnrolmentListener:
             contextlib.closing(stream),
             self._connections.track_connection(host),
         ):
-            async with limit_running_time(HTTP_TIMEOUT_S):
+            async with self._limit_command(stream), limit_running_time(HTTP_TIMEOUT_S):
                 await serve_protocol(stream, runner.server())
+
+    @contextlib.asynccontextmanager
+    async def _limit_command(self, stream: TlsStream) -> AsyncIterator[None]:
+        """A client without a certificate costs enrolled nodes nothing. An operator waits for no clinic."""
+        if not (certificate := stream.get_transport_info()["ssl_object"].getpeercert()):
+            yield
+            return
+        self._limiter.charge_command(HANDSHAKE_BYTES)
+        is_operator = tls.parse_peer_identity(certificate).role == tls.COORDINATOR_ROLE
+        await self._limiter.wait_for_command(is_urgent=is_operator)
+        try:
+            yield
+        finally:
+            self._limiter.charge_command(max(stream.count_bytes() - HANDSHAKE_BYTES, 0))
 
     def _authenticate_node(self, request: web.Request) -> tuple[tls.Identity, EllipticCurvePublicKey]:
         session = request.get_extra_info("ssl_object")

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 import random
 import secrets
 import time
@@ -39,10 +38,10 @@ from peermoe.ledger.witness import (
     WitnessReply,
     WitnessRequest,
 )
-from peermoe.protocol.byte_limits import SNAPSHOT_RATIO, count_ledger_bytes, estimate_snapshot_bytes
 from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
 from peermoe.transport.connection import PROTOCOL_VERSION, Connection
 from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.limiter import URGENT_RANK, Priority
 
 logger = logging.getLogger(__name__)
 
@@ -50,14 +49,17 @@ logger = logging.getLogger(__name__)
 # majority from witnesses that lost their promises at different times.
 ACKNOWLEDGEMENT_LIFETIME_S = 10.0
 
-MIN_TAIL_BYTES = 64 << 10
+# A snapshot is taken once the batches since the last one exceed this, and this many times its size.
+MIN_TAIL_BYTES, _SNAPSHOT_RATIO = 64 << 10, 4
 # A candidate waits this long for each connected coordinator that precedes it in the witnesses' configuration.
 _CANDIDATE_DELAY_S = 1.0
 # A failing witness is retried after this share of the time for which it has failed.
 _RETRY_SHARE, _MAX_RETRY_DELAY_S = 0.1, 300.0
 _MAX_LISTED_COUNT = 10
-# TLS and TCP/IP headers, and acknowledgements.
-_IP_BYTES_RATIO = 1.08
+# A small batch and its acknowledgement.
+_CALL_BYTES = 600
+# The calls to each witness of a commit that follows expired acknowledgements.
+_COMMIT_CALL_COUNT = 4
 # Until the ledger runs, a witness without a vote keeps its connection this long against another key.
 _KEY_TURN_S = 15.0
 
@@ -95,14 +97,6 @@ class LedgerDriver:
         get_time: Callable[[], float] = time.monotonic,
         min_tail_bytes: int = MIN_TAIL_BYTES,
     ) -> None:
-        # Stored with each batch. After `start_epoch` it is the previous epoch's value plus `recovery_bytes`.
-        self.used_allowance_bytes = 0
-        # What this epoch's recovery read.
-        self.recovery_bytes = 0
-        # Returns the part of a request that the token bucket admits now.
-        self.limit_append: Callable[[str, Append, bool], Append | None] = lambda _, request, __: request
-        # Returns the bytes that the token bucket has for a snapshot, given whether that is overdue.
-        self.count_spare_bytes: Callable[[bool], float] = lambda _: math.inf
         # Raises RefusalError for a witness's name and key that neither a state nor a stored `join` has.
         self.check_claimed_key: Callable[[LedgerState, str, str], None] = lambda state, name, key: (
             state.check_key("witness", name, key)
@@ -111,7 +105,6 @@ class LedgerDriver:
         self.fetch_claims: Callable[[set[str]], Coroutine[Any, Any, None]] = lambda _: asyncio.sleep(0)
         # Called after the caller of `start_epoch` has created the core, and before any further socket read.
         self.on_epoch_start: Callable[[], None] = lambda: None
-        self._is_snapshot_overdue = False
         self.mirror = HistoryMirror()
         self.work_stall = WorkStall()
         self._get_time = get_time
@@ -133,8 +126,6 @@ class LedgerDriver:
         # The start of the call that each witness has yet to answer.
         self._call_times: dict[Connection, float] = {}
         self._tail_bytes = self._snapshot_bytes = 0
-        # The last result of `count_reserve_bytes`, without the holders' reports.
-        self._read_reserve_bytes = 0
         # The state and the (epoch, index) of the last adopted log, until a later log is known to exist.
         self._adopted_log: tuple[LedgerState, tuple[int, int]] | None = None
         # The connections whose last answer was that of a voter with a promise.
@@ -145,14 +136,13 @@ class LedgerDriver:
         self._recovery_voters: set[tuple[str, str]] = set()
         self._unenrolled_voters: set[tuple[str, str]] = set()
         self._non_voters: set[str] = set()
-        # The `name` of each running `check_majority_without`.
-        self._excluded_witnesses: list[str] = []
         self._serving_tasks: dict[Connection, asyncio.Task[None]] = {}
         # Connections that lack a valid claim, or whose name is connected with another key.
         self._waiting_views: dict[Connection, LeaseView] = {}
         self._admitted_times: dict[str, float] = {}
         self._is_starting = True
-        self._adopted_at = -math.inf
+        # The witnesses whose next call waits for tokens.
+        self._waiting_count = 0
 
     @property
     def is_superseded_by_minority(self) -> bool:
@@ -166,6 +156,24 @@ class LedgerDriver:
     def find_leader(self) -> str | None:
         """Return the active coordinator's address if this one is its standby."""
         return None if self._machine else self._votes.find_leader()
+
+    @property
+    def is_throttled(self) -> bool:
+        """Whether a call to a live witness waits for the byte limiter."""
+        return self._waiting_count > 0 or any(
+            link.is_throttled and not link.is_stalled for link in self._call_times
+        )
+
+    async def wait_for_witnesses(
+        self, signal: Signal, predicate: Callable[[], object], timeout_s: float
+    ) -> bool:
+        """Like `signal.wait_until`, but the timeout starts again while the ledger `is_throttled`."""
+        was_throttled = True
+        while was_throttled or self.is_throttled:
+            was_throttled = self.is_throttled
+            if await signal.wait_until(predicate, timeout_s):
+                return True
+        return False
 
     def get_followed_round(self) -> RoundOpened | None:
         """Return the last round that a standby knows of."""
@@ -193,12 +201,7 @@ class LedgerDriver:
             # A witness whose revocation is not committed yet still answers.
             return replication.list_confirming_voters(poll) & (list_enrolled_names() - {name})
 
-        # A lagging witness answers the poll only with its backlog, which this majority may need.
-        self._excluded_witnesses.append(name)
-        try:
-            await self.changed.wait_until(lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
-        finally:
-            self._excluded_witnesses.remove(name)
+        await self.wait_for_witnesses(self.changed, lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
         if len(voters := list_other_voters()) < majority:
             steps = (
                 f"start {other}" if other in list_enrolled_names() else f"invite a host for {other}"
@@ -216,7 +219,11 @@ class LedgerDriver:
 
     def list_stalled_witnesses(self) -> set[str]:
         oldest = self._get_time() - STALL_S
-        return {link.identity.name for link, sent_at in self._call_times.items() if sent_at < oldest}
+        return {
+            link.identity.name
+            for link, sent_at in self._call_times.items()
+            if sent_at < oldest and (link.is_stalled or not link.is_throttled)
+        }
 
     def describe_version_mismatch(self) -> str:
         if not (versions := sorted(self._endpoint.map_version_mismatches().items())):
@@ -371,8 +378,6 @@ class LedgerDriver:
                 continue
             self._unenrolled_voters.clear()
             self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
-            self.recovery_bytes, self._adopted_at = recovery.read_bytes, self._get_time()
-            self.used_allowance_bytes = recovery.adopted[-1].used_allowance_bytes + recovery.read_bytes
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
             record = EpochStarted(epoch=recovery.epoch, protocol_version=PROTOCOL_VERSION)
@@ -422,45 +427,16 @@ class LedgerDriver:
             self._archive.add_batch(earlier, earlier_records, starts_at_snapshot=starts_at_snapshot)
         self._archive.add_batch(batch, numbered)
         self._unarchived = []
-        if snapshot_content and self._admit_snapshot(len(payload := compress_content(snapshot_content))):
+        if snapshot_content:
+            payload = compress_content(snapshot_content)
             # Nothing waits for it; it is known to be committed once the next batch is.
             self._unarchived = [
                 (self._append_batch(replication, payload, batch.last_sequence, True), (), False)
             ]
             self._tail_bytes, self._snapshot_bytes = 0, len(payload)
 
-    def _admit_snapshot(self, byte_count: int) -> bool:
-        """Return whether the round's allowance has room for its copies. Otherwise the next round retries."""
-        copy_bytes = int(_IP_BYTES_RATIO * byte_count * (len(self._witnesses) + self.standby_count))
-        was_overdue = self._is_snapshot_overdue
-        # Afterwards a recovery reads only the new snapshot, and an overdue one precedes even that.
-        spare_bytes = self.count_spare_bytes(was_overdue) + self._read_reserve_bytes
-        self._is_snapshot_overdue = copy_bytes + (not was_overdue) * byte_count > spare_bytes
-        if was_overdue and self._is_snapshot_overdue:
-            logger.warning(
-                "the ledger's snapshot is postponed: its copies take %d bytes, and the byte allowance has "
-                "%d; deleting releases makes it smaller",
-                copy_bytes,
-                max(spare_bytes, 0),
-            )
-        return not self._is_snapshot_overdue
-
-    def count_reserve_bytes(self, state: LedgerState) -> int:
-        # Rollbacks repeat digests, which holders report once and a snapshot compresses.
-        version_count = sum(
-            len({version.digest for version in versions.values()})
-            for versions in state.versions.values()
-            if len(versions) > 1
-        )
-        snapshot_bytes = max(self._snapshot_bytes, estimate_snapshot_bytes(version_count))
-        copy_count = self._is_tail_long() * (len(self._witnesses) + self.standby_count)
-        # The copies replace the tail, and wait for a later round if a recovery has read that in this one.
-        tail_bytes = max(self._tail_bytes - copy_count * snapshot_bytes, 0)
-        self._read_reserve_bytes = count_ledger_bytes(snapshot_bytes, tail_bytes, 0, 0, copy_count)
-        return count_ledger_bytes(snapshot_bytes, tail_bytes, version_count, self.standby_count, copy_count)
-
     def _is_tail_long(self) -> bool:
-        return self._tail_bytes > max(self._min_tail_bytes, SNAPSHOT_RATIO * self._snapshot_bytes)
+        return self._tail_bytes > max(self._min_tail_bytes, _SNAPSHOT_RATIO * self._snapshot_bytes)
 
     def _is_fenced(self) -> bool:
         return isinstance(self._machine, Replication) and (self._machine.is_fenced or self._votes.is_lost)
@@ -481,9 +457,9 @@ class LedgerDriver:
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
             was_collecting = False
             while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
-                if was_collecting and recovery.is_collecting_promises:
+                if was_collecting and recovery.is_collecting_promises and not self.is_throttled:
                     break
-                was_collecting = recovery.is_collecting_promises
+                was_collecting = recovery.is_collecting_promises and not self.is_throttled
             if recovery.adopted is not None:
                 return recovery
             self._set_machine(None)
@@ -538,9 +514,7 @@ class LedgerDriver:
         self, replication: Replication, payload: bytes, last_sequence: int, is_snapshot: bool = False
     ) -> Batch:
         self.changed.notify_waiters()
-        return replication.append_batch(
-            payload, last_sequence, is_snapshot=is_snapshot, used_allowance_bytes=self.used_allowance_bytes
-        )
+        return replication.append_batch(payload, last_sequence, is_snapshot=is_snapshot)
 
     def _set_machine(self, machine: Recovery | Replication | None) -> None:
         self._machine = machine
@@ -577,14 +551,20 @@ class LedgerDriver:
         finally:
             self._call_times.pop(connection, None)
 
-    def _may_lag(self, name: str) -> bool:
-        """Whether the witness is a voter, and commits and revocations have a majority without it."""
-        others = self.get_replication().list_current_voters() - self.list_stalled_witnesses() - {name}
-        others.difference_update(self._excluded_witnesses)
-        # The first witness to report its position in an epoch may be one that lags.
-        awaits_positions = self._is_starting and self._get_time() - self._adopted_at < STALL_S
-        has_majority = len(others) >= count_majority(len(self._witnesses))
-        return name not in self._non_voters and (has_majority or awaits_positions)
+    async def _wait_for_tokens(self) -> bool:
+        """Return whether it has waited. Calls that got their tokens one by one would outlast each other's
+        acknowledgements."""
+        limiter, byte_count = self._endpoint.link.limiter, _CALL_BYTES * len(self._witnesses)
+        if limiter is None or limiter.count_tokens(Priority.CONTROL) >= min(byte_count, limiter.capacity / 2):
+            return False
+        self._waiting_count += 1
+        try:
+            await limiter.wait_for_tokens(
+                int(min(_COMMIT_CALL_COUNT * byte_count, limiter.capacity)), URGENT_RANK
+            )
+        finally:
+            self._waiting_count -= 1
+        return True
 
     async def _serve_witness(self, name: str, connection: Connection) -> None:
         failing_since: float | None = None
@@ -594,13 +574,11 @@ class LedgerDriver:
             if machine is None or request is None:
                 await self.changed.wait_for_change()
                 continue
-            if isinstance(request, Append):
+            if await self._wait_for_tokens():
+                continue
+            if isinstance(request, Append) and failing_since:
                 # One batch tests whether a witness can write again.
-                batches = request.batches[:1] if failing_since else request.batches
-                request = msgspec.structs.replace(request, batches=batches)
-                if not (request := self.limit_append(name, request, self._may_lag(name))):
-                    await asyncio.sleep(_CANDIDATE_DELAY_S)
-                    continue
+                request = msgspec.structs.replace(request, batches=request.batches[:1])
             sent_at = self._get_time()
             try:
                 reply = await self._call_witness(connection, request)

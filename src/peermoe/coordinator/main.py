@@ -11,7 +11,6 @@ from peermoe.enrolment.authority import verify_certificate
 from peermoe.ledger.records import load_genesis
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.migrations.startup import migrate_coordinator_state
-from peermoe.protocol.byte_limits import check_model_size
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
 
@@ -25,7 +24,6 @@ def run_coordinator(config_path: Path) -> None:
 
     async def start_node(tasks: TaskOwner) -> None:
         genesis = load_genesis(config.genesis_file)
-        check_model_size(genesis, config.rounds.minimum_clinics, config.rounds)
         migrate_coordinator_state(config, genesis)
         matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
         service = CoordinatorService(config, genesis, matcher, tasks)

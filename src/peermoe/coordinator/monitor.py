@@ -8,6 +8,7 @@ from peermoe.coordinator.archive import NumberedRecords
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
+from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
 from peermoe.transport.frames import PROTOCOL_VERSION
@@ -20,6 +21,7 @@ _MAX_DESTROYED_COUNT = 10
 class Monitor:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
+        self._exchange_bytes = 2 * ModelLayout(service.genesis.model).model_bytes
         self._server_bytes, self._server_bytes_valid_until = 0, 0.0
 
     def _read_server_bytes(self) -> int:
@@ -106,7 +108,7 @@ class Monitor:
     def build_status(self) -> Status:
         service = self._service
         view = service.get_core().view
-        state, current, limits = view.state, view.get_round(), view.get_byte_limits()
+        state, current = view.state, view.get_round()
         live_count, live_inbound_count = view.count_live_clinics()
         expected_count, saved_count = view.count_contributions()
         absent = self.list_absent_witnesses()
@@ -131,8 +133,9 @@ class Monitor:
             lost_count=len(view.list_lost()),
             destroyed=view.list_destroyed()[:_MAX_DESTROYED_COUNT],
             retention_limit=state.retention_limit,
-            full_model_exchange_bytes=limits.full_exchange_bytes,
-            allowance_bytes=limits.allowance_bytes,
+            full_model_exchange_bytes=view.clinic_count * self._exchange_bytes,
+            allowance_bytes=view.allowance_bytes,
+            allowance_period_s=view.period_s,
             is_paused=state.is_paused,
             disk_fault=service.archive.disk_fault,
             version_mismatch=service.ledger.describe_version_mismatch(),

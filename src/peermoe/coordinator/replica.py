@@ -48,7 +48,7 @@ class Replica:
         while True:
             last_index = self.tail[-1].index
             try:
-                connection = await endpoint.dial_node(address)
+                connection = await endpoint.dial_coordinator(address)
                 try:
                     await self._receive_batches(connection, endpoint, mirror)
                 finally:

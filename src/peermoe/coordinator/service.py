@@ -3,16 +3,13 @@
 import asyncio
 import contextlib
 import logging
-import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator
 
 from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.archive import Archive
-from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.checkpoint_setting import CheckpointSetting
-from peermoe.coordinator.clinic_links import ClinicLinks, WitnessLinks
+from peermoe.coordinator.clinic_links import ClinicLinks
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.coordinator.core.views import CoreView, Progress, has_surplus_checkpoints
@@ -20,19 +17,12 @@ from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.leader_watch import LeaderWatch
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
-from peermoe.coordinator.outage_watch import OutageWatch
-from peermoe.coordinator.read_confirmation import (
-    LEDGER_SOURCE,
-    STATUS_SOURCE,
-    NoTokensError,
-    ReadConfirmation,
-)
+from peermoe.coordinator.read_confirmation import NoTokensError, ReadConfirmation
 from peermoe.coordinator.sessions import Sessions
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
-from peermoe.coordinator.traffic_control import EpochLimits, TrafficControl
-from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
+from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
@@ -47,16 +37,16 @@ from peermoe.ledger.records import (
 )
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
-from peermoe.protocol.byte_limits import estimate_rollback_bytes
-from peermoe.protocol.control import CoordinatorMessage, Welcome
-from peermoe.protocol.link import compress_frame
+from peermoe.protocol.byte_limits import compute_clinic_allowance, count_lease_probes, estimate_period_s
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import TICK_S
+from peermoe.transport.meter import ByteMeter
 
 logger = logging.getLogger(__name__)
 
@@ -66,10 +56,10 @@ _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
 _FLUSH_PAUSE_SHARE = 0.004
 _MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 2 * TICK_S
 _RESULT_COUNT = 64
-# The token bucket's level is committed, even without records, once it has changed by this much.
-_USE_COMMIT_SHARE, _MIN_USE_COMMIT_BYTES = 0.02, 32 << 10
-# The next epoch would inherit estimates that the meter has since lowered.
-_MAX_OVERCOUNT_BYTES = 12 << 10
+# Reading the meter takes a system call per connection.
+_METER_PERIOD_S_PER_CONNECTION = 0.001
+# The genesis record and the first `EpochStarted`.
+_FIRST_EPOCH_SEQUENCE = 2
 UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witnesses; ask again later"
 
 
@@ -92,8 +82,17 @@ class CoordinatorService:
         # A standby dials the active coordinator from the address that it listens on.
         listen_host = split_address(config.listen_address)[0]
         source_host = None if listen_host in ("0.0.0.0", "::") else listen_host
+        period_s = estimate_period_s(genesis, config.rounds.interval_s, config.rounds.deadline_s)
+        self.limiter = ByteLimiter(compute_clinic_allowance(genesis), period_s, is_clinic=False)
+        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1)
         self.endpoint = Endpoint(
-            self.genesis.network, config.credentials, config.link, tasks, source_host, environment.network
+            genesis.network,
+            config.credentials,
+            config.link,
+            tasks,
+            source_host,
+            environment.network,
+            self.limiter,
         )
         if self.endpoint.identity.role != tls.COORDINATOR_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
@@ -108,39 +107,26 @@ class CoordinatorService:
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
-        self._traffic = TrafficControl(
-            config,
-            genesis,
-            self.endpoint,
-            environment,
-            self._lacks_ledger,
-            lambda: bool(self.ledger.find_leader()),
-        )
-        self.meter, self.ledger.limit_append = self._traffic.meter, self._traffic.limit_append
-        self.ledger.count_spare_bytes = self._traffic.count_spare_bytes
-        self._clinic_links = ClinicLinks(self.ledger.describe_wait, self._traffic)
-        self._outage = OutageWatch(self._traffic.admission.limiter)
+        self.meter = ByteMeter()
+        self.endpoint.start_listening(config.listen_address, self.meter)
+        self._clinic_links = ClinicLinks(self.ledger.describe_wait)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
         self._taken_count = self._committed_count = 0
         self._committed = Signal()
-        self._has_new_reservation = False
         self.has_new_result = Signal()
-        self._copier = HistoryCopier(self.ledger, self.archive, self._get_bucket, self._reserve_bytes)
-        confirmation = ReadConfirmation(self.ledger, self._get_bucket)
+        self._copier = HistoryCopier(self.ledger, self.archive, self.limiter)
+        confirmation = ReadConfirmation(self.ledger, self.limiter, self.get_core)
         self.confirm_reads, self.poll_witnesses = confirmation.confirm_reads, confirmation.poll_witnesses
-        self.standby_feed = StandbyFeed(
-            self.ledger, self._copier, self._outage.compute_probe_interval, self._traffic.limit_backlog
-        )
+        self.standby_feed = StandbyFeed(self.ledger, self._copier, self.limiter)
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
-            tls.WITNESS_ROLE: WitnessLinks(self.ledger, self._clinic_links),
+            tls.WITNESS_ROLE: self.ledger,
             tls.COORDINATOR_ROLE: self.standby_feed,
         }
-        tasks.start_service(self._traffic.apply_limits(self._handle_meter_reading))
+        tasks.start_service(self._track_traffic())
         tasks.start_service(self._measure_work_stalls())
-        tasks.start_service(self._outage.announce_outages(self._get_outage_key, self._list_node_connections))
         tasks.start_service(self._run_epochs())
         tasks.start_task(self._record_standby_role())
         self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
@@ -162,7 +148,12 @@ class CoordinatorService:
         self.get_core()
         if records := await self.archive.read_records(after_sequence, max_bytes):
             return records
-        async with self.confirm_reads(LEDGER_SOURCE):
+        if self.limiter.count_spare_tokens() <= 0:
+            # A poller slows down, so that it leaves tokens for other optional work.
+            await asyncio.sleep(STALL_S)
+            if records := await self.archive.read_records(after_sequence, max_bytes):
+                return records
+        async with self.confirm_reads(is_optional=True):
             return []
 
     def list_ledger_gaps(self) -> list[str]:
@@ -172,7 +163,7 @@ class CoordinatorService:
     async def list_under_replicated(self) -> list[str]:
         """Raises RefusalError if this coordinator may have been replaced."""
         try:
-            async with self.confirm_reads(STATUS_SOURCE):
+            async with self.confirm_reads(is_optional=True):
                 subjects = await self._list_under_replicated_blobs()
         except NoTokensError:
             subjects.append(UNCONFIRMED_EPOCH)
@@ -195,12 +186,6 @@ class CoordinatorService:
         assert self._epoch
         return await self._epoch[1].confirmation.confirm_holders(names)
 
-    def admit_command(self, name: str) -> contextlib.AbstractContextManager[None]:
-        """Raises RefusalError. Concurrent rollbacks are large enough to outrun the meter."""
-        bucket = self._get_bucket()
-        byte_count = (name == "rollback") * estimate_rollback_bytes(self.genesis, bucket.get_limits())
-        return bucket.admit_command(name, byte_count)
-
     async def wait_for_commit(self) -> None:
         """Wait until everything applied so far is committed. A RefusalError leaves the outcome unknown."""
         async with self.confirm_reads():
@@ -209,8 +194,8 @@ class CoordinatorService:
     async def wait_for_flush(self) -> None:
         """A flush without records commits nothing, and so does not prove that the epoch is current."""
         epoch, count = self._epoch, self._taken_count + 1
-        is_committed = await self._committed.wait_until(
-            lambda: self._committed_count >= count, OPERATION_TIMEOUT_S
+        is_committed = await self.ledger.wait_for_witnesses(
+            self._committed, lambda: self._committed_count >= count, OPERATION_TIMEOUT_S
         )
         if not is_committed or epoch is None or epoch is not self._epoch:
             raise RefusalError("ledger_unavailable", self.ledger.describe_wait())
@@ -236,47 +221,35 @@ class CoordinatorService:
             )
             core, view = CoreDriver(machine, self.archive), machine.view
             epoch_tasks = TaskOwner()
-            # The ledger has the bytes used in this period. A new process adds the rest of its meter. A former
-            # standby or leader adds its uncovered handshakes, and its predecessor's uncommitted bytes.
-            start_bytes = self.ledger.recovery_bytes
             if self.ledger.has_followed or self._taken_count:
-                unrecorded_bytes = self._traffic.admission.limiter.count_bytes() + _MIN_USE_COMMIT_BYTES
-                start_bytes = max(self.meter.count_bytes() - unrecorded_bytes, start_bytes)
-            self._reported_bytes = start_bytes - self.ledger.used_allowance_bytes
+                self._reported_bytes = self.meter.count_bytes()
             self._reported_cpu_s = time.process_time()
-            limits = EpochLimits(core, self.ledger)
-            self._traffic.bucket = bucket = ByteBucket(
-                limits.get_limits,
-                start_bytes,
-                now,
-                self.ledger.used_allowance_bytes,
-                state.is_round_open,
-                now + wall_clock_offset - state.round.opened_at if state.round else 0.0,
-            )
-            bucket.record_reading(self.meter.count_bytes(), now)
+            self._update_limiter()
+            if state.sequence == _FIRST_EPOCH_SEQUENCE:
+                self.limiter.open_first_epoch()
             sessions = Sessions(
                 core,
-                bucket,
+                self.limiter,
                 self.endpoint,
                 epoch_tasks,
                 self._worker,
                 self._create_aggregator,
                 self.wait_for_commit,
                 self._shared_cache,
-                self._outage.compute_probe_interval,
             )
             self._epoch = core, sessions
             self.progress = view.get_progress()
             self._clinic_links.start_epoch(state.epoch, sessions)
-            epoch_tasks.start_service(self._flush_outputs(core, sessions, limits, epoch_tasks))
+            epoch_tasks.start_service(self._flush_outputs(core, sessions, epoch_tasks))
             epoch_tasks.start_service(self._copier.copy_history())
-            epoch_tasks.start_service(self._renew_lease(view, bucket))
+            epoch_tasks.start_service(self._renew_lease(view))
             epoch_tasks.start_service(self._stop_when_fenced(epoch_tasks))
             try:
                 with contextlib.suppress(FencedError):
                     await epoch_tasks.stopped
             finally:
-                self._epoch = self.commit_started_at = self._traffic.bucket = None
+                self._epoch = self.commit_started_at = None
+                self.limiter.close_round()
                 await epoch_tasks.cancel_tasks()
                 self._clinic_links.end_epoch()
             logger.warning("epoch %d has ended, because a witness has promised a higher one", state.epoch)
@@ -292,34 +265,34 @@ class CoordinatorService:
             now = self._loop.time()
             self.ledger.work_stall.add_sample(now - due_at, self._environment.get_cpu_time() - cpu_s, now)
 
-    async def _renew_lease(self, view: CoreView, bucket: ByteBucket) -> None:
+    async def _renew_lease(self, view: CoreView) -> None:
         state = view.state
         terms = LeaseTerms(len(state.joined_sequences))
         round_number, opened_at = state.round_number, self._loop.time()
-        if state.round and bucket.count_optional_bytes() <= 0:
-            # The frequent probes at the start of an epoch are optional traffic.
-            opened_at -= max(self._environment.get_wall_time() - state.round.opened_at, 0)
+        probe_count = count_lease_probes(self.genesis)
         while True:
             if state.round_number != round_number:
                 round_number, opened_at = state.round_number, self._loop.time()
-            now, probe_count = self._loop.time(), view.get_byte_limits().lease_probe_count
+            now = self._loop.time()
             work_stall_s = self.ledger.work_stall.get_delay(now)
+            # Without tokens, the witnesses cannot probe often, and each change of the terms costs a call.
+            age_s = view.period_s if self.limiter.is_depleted else now - opened_at
             self.ledger.renew_lease(
-                terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count, work_stall_s)
+                terms.create_renewal(len(state.joined_sequences), age_s, probe_count, work_stall_s)
             )
             await asyncio.sleep(STALL_SAMPLE_S)
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
 
-    async def _flush_outputs(
-        self, core: CoreDriver, sessions: Sessions, limits: EpochLimits, epoch_tasks: TaskOwner
-    ) -> None:
-        superseded_at, view = None, core.view
+    async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
+        superseded_at, view, allows_repair = None, core.view, True
         while await core.has_input.wait():
             core.has_input.clear()
             started_at = self._loop.time()
             offset = self._environment.get_wall_time() - started_at
             if abs(offset - view.wall_clock_offset) > POLL_S:
                 core.send_event(events.ClockStepped(offset))
+            if allows_repair == self.limiter.is_depleted:
+                core.send_event(events.TokenLevelChanged(allows_repair := not allows_repair))
             for effect in core.send_event(events.Flush()):
                 if isinstance(effect, events.Commit):
                     output, result = effect.output, effect.closed_round
@@ -329,33 +302,23 @@ class CoordinatorService:
                     epoch_tasks.start_service(self._verify_copies(core, sessions, effect))
             self._taken_count += 1
             deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
-            self._charge_welcomes(deliveries)
             has_plan = sessions.deliver_plans(deliveries)
-            if RoundOpened in map(type, output.records):
-                sessions.bucket.open_round()
-            if result:
-                sessions.bucket.record_reading(self.meter.count_bytes(), started_at)
-                sessions.bucket.close_round(started_at)
-            covered_names = self._clinic_links.list_covered_nodes()
-            used_bytes = self._count_used_bytes(sessions)
-            if (
-                output.needs_commit
-                or covered_names
-                or self._has_new_reservation
-                or used_bytes - self.ledger.used_allowance_bytes > _compute_commit_step(sessions.bucket)
-                or self.ledger.used_allowance_bytes - used_bytes > _MAX_OVERCOUNT_BYTES
-            ):
-                self.ledger.used_allowance_bytes, self._has_new_reservation = used_bytes, False
+            if output.needs_commit:
+                is_depleted = self.limiter.is_depleted
                 await self._commit_records(view, output.records)
+                if is_depleted and (delay_s := self._loop.time() - started_at) > STALL_S:
+                    core.send_event(events.CommitDelayed(delay_s))
                 # A majority still answers, so the higher epoch is not that of a coordinator taking over.
                 superseded_at = (
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
                 )
-            limits.update_limits(sessions.shared.count_min_bytes(), sessions.bucket.allows_repair())
+            if result:
+                self.limiter.close_round()
+            if RoundOpened in map(type, output.records):
+                self._update_limiter()
+                self.limiter.open_round()
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
-            # A clinic counts its Welcome, which is covered too, so the reset must arrive after it.
-            self._clinic_links.reset_reconnect_limits(covered_names, limits.get_limits())
             if armed_points and has_plan:
                 await asyncio.sleep(0.01)
                 reach_crash_point("coordinator.after_plan")
@@ -370,7 +333,7 @@ class CoordinatorService:
                 and started_at - superseded_at > 1.5 * OPERATION_TIMEOUT_S
             ):
                 epoch_tasks.stop_node()
-            pause_s = _compute_flush_pause(view, self._clinic_links.has_backlog)
+            pause_s = _compute_flush_pause(view, self.limiter.is_depleted)
             await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
 
     async def _commit_records(self, view: CoreView, records: list[Record]) -> None:
@@ -415,66 +378,28 @@ class CoordinatorService:
             result.server_bytes,
         )
 
-    def _handle_meter_reading(self) -> None:
-        self._clinic_links.retry_denied_tokens()
-        bucket = self._get_bucket()
-        uncommitted_bytes = bucket.used_bytes - self.ledger.used_allowance_bytes
-        if self._traffic.list_covered_nodes() or uncommitted_bytes > _compute_commit_step(bucket):
-            self.get_core().has_input.set()
+    async def _track_traffic(self) -> None:
+        """The meter estimates received duplicates from the changes between its readings."""
+        while True:
+            self._update_limiter()
+            self.meter.count_bytes()
+            await asyncio.sleep(
+                max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * len(self.endpoint.connections))
+            )
 
-    @contextlib.asynccontextmanager
-    async def _reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
-        """Commit a level that includes a large transfer before it starts, so that a crash cannot omit it."""
-        bucket = self._get_bucket()
-        bucket.reserved_bytes += byte_count
-        try:
-            if byte_count >= _MIN_USE_COMMIT_BYTES:
-                self._has_new_reservation = True
-                self.get_core().has_input.set()
-                await self.wait_for_flush()
-            yield
-        finally:
-            bucket.reserved_bytes -= byte_count
-
-    def _charge_welcomes(self, deliveries: list[tuple[Connection, list[CoordinatorMessage]]]) -> None:
-        for connection, messages in deliveries:
-            if type(messages[0]) is Welcome:
-                byte_count = len(compress_frame(messages))
-                self._traffic.add_session_bytes(connection.identity.name, byte_count)
-
-    def _count_used_bytes(self, sessions: Sessions) -> int:
-        """Includes the transfers of the shared parts that may come before the next commit."""
-        bucket = sessions.bucket
-        return bucket.used_bytes + bucket.reserved_bytes + sessions.shared.count_planned_bytes()
-
-    def _get_outage_key(self) -> float | None:
-        """Constant while one commit is pending, or while there is neither an epoch nor a leader."""
+    def _update_limiter(self) -> None:
+        clinic_count = self.config.rounds.minimum_clinics
+        with contextlib.suppress(RefusalError):
+            clinic_count = max(len(self.ledger.get_known_state().joined_sequences), clinic_count)
+        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count)
         if self._epoch:
-            return self.commit_started_at
-        return None if self.ledger.find_leader() else -math.inf
-
-    def _list_node_connections(self) -> list[Connection]:
-        return [*self._clinic_links.list_connections(), *self.ledger.connections.values()]
-
-    def _lacks_ledger(self) -> bool:
-        """True until this process has had an epoch, or has a copy and follows another coordinator."""
-        has_ledger = self._epoch or self._taken_count or self.ledger.has_followed
-        return self.archive.is_empty or not has_ledger
-
-    def _get_bucket(self) -> ByteBucket:
-        self.get_core()
-        assert self._epoch
-        return self._epoch[1].bucket
+            self.limiter.period_s = self._epoch[0].view.period_s
 
 
-def _compute_commit_step(bucket: ByteBucket) -> float:
-    return max(_USE_COMMIT_SHARE * bucket.get_limits().allowance_bytes, _MIN_USE_COMMIT_BYTES)
-
-
-def _compute_flush_pause(view: CoreView, has_backlog: bool) -> float:
+def _compute_flush_pause(view: CoreView, is_depleted: bool) -> float:
     current = view.get_round()
-    if has_backlog:
-        # Each commit costs a call to every witness, and the backlog waits for those bytes.
+    if is_depleted:
+        # Each commit costs a call to every witness.
         return _MAX_FLUSH_PAUSE_S
     fleet_pause_s = view.member_count * _FLUSH_PAUSE_S_PER_CLINIC
     round_pause_s = min(_FLUSH_PAUSE_SHARE * current.elapsed_s, 4 * fleet_pause_s) if current else 0.0

@@ -10,21 +10,20 @@ import msgspec
 
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch
-from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
-from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol import control, link
-from peermoe.protocol.byte_limits import get_max_shared_update_bytes
+from peermoe.protocol.byte_limits import compute_urgent_probes, get_max_shared_update_bytes
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
@@ -49,20 +48,19 @@ class Sessions:
     def __init__(
         self,
         core: CoreDriver,
-        bucket: ByteBucket,
+        limiter: ByteLimiter,
         endpoint: Endpoint,
         tasks: TaskOwner,
         worker: Worker,
         create_aggregator: AggregatorFactory,
         wait_for_commit: Callable[[], Awaitable[None]],
         shared_cache: SharedWeightsCache,
-        get_min_probe_s: Callable[[], float],
     ) -> None:
-        self._get_min_probe_s = get_min_probe_s
         self.connections: dict[str, Connection] = {}
         # Notified after each commit.
         self.flushed = Signal()
-        self.bucket = bucket
+        self._limiter = limiter
+        self._compute_urgent_probes = lru_cache(1)(partial(compute_urgent_probes, core.view.state.genesis))
         self._core = core
         self._detector = endpoint.detector
         self._wait_for_commit = wait_for_commit
@@ -80,7 +78,7 @@ class Sessions:
         )
         self.shared = SharedReducer(
             core,
-            bucket,
+            limiter,
             self.connections,
             self._exchange,
             worker,
@@ -88,7 +86,7 @@ class Sessions:
             create_aggregator,
             shared_cache,
         )
-        self.confirmation = HolderConfirmation(core.view, bucket, self.connections, endpoint.detector)
+        self.confirmation = HolderConfirmation(core.view, limiter, self.connections, endpoint.detector)
         tasks.start_task(core.read_saved_counts())
         tasks.start_service(self.shared.run_rounds())
         tasks.start_service(self._adjust_probe_intervals())
@@ -176,12 +174,11 @@ class Sessions:
         if request.promotion_version is None:
             return await self._answer_after_commit(answer)
         # A clinic knows only committed promotions, and a promoted release cannot change. So this read needs
-        # no confirmation, for which the token bucket might have no room.
-        promotion = Promotion(request.release, request.promotion_version)
-        while view.state.promotions.get_promotion(clinic) == promotion and not connection.closed.done():
-            if request.is_prepaid or self.bucket.admit_promotion(len(answer.frame), clinic):
-                return answer
-            await asyncio.sleep(POLL_S)
+        # no confirmation.
+        if view.state.promotions.get_promotion(clinic) == Promotion(
+            request.release, request.promotion_version
+        ):
+            return answer
         raise RefusalError("catching_up", f"the promotion of release {request.release} has been replaced")
 
     async def _answer_after_commit(self, answer: msgspec.Struct) -> msgspec.Struct:
@@ -210,7 +207,9 @@ class Sessions:
             self._core.send_event(events.LivenessChanged(connection.identity.name, is_live))
 
     def _get_urgent_interval_s(self, probe_count: float) -> float:
-        return max(self._core.view.get_byte_limits().urgent_probe_s, probe_count / _MAX_PROBES_PER_S)
+        return max(
+            self._compute_urgent_probes(self._core.view.deadline_s)[0], probe_count / _MAX_PROBES_PER_S
+        )
 
     async def _adjust_probe_intervals(self) -> None:
         """Probe a silent clinic the sooner, the more the round depends on it."""
@@ -220,9 +219,8 @@ class Sessions:
             for _ in range(1 + len(self.connections) // _SCANNED_CLINICS_PER_TICK):
                 await asyncio.sleep(2 * TICK_S)
                 self._core.send_event(events.Tick())
-            now, limits, current = self._loop.time(), view.get_byte_limits(), view.get_round()
-            # Only a ledger outage makes a round that is not extended outlast a period.
-            urgent_period_s = min(limits.urgent_period_s, limits.period_s)
+            now, current = self._loop.time(), view.get_round()
+            urgent_period_s = self._compute_urgent_probes(view.deadline_s)[1]
             if current and (current.is_extended or current.elapsed_s > urgent_period_s):
                 current = None
             previous, ratios = ratios, dict.fromkeys(view.list_urgent_clinics() if current else (), 1.0)
@@ -235,14 +233,14 @@ class Sessions:
             changed = self.connections.keys() & dict(ratios.items() ^ previous.items())
             other_count = (len(self.connections) - len(ratios)) / _UPLOADING_PROBE_RATIO
             urgent_s = self._get_urgent_interval_s(sum(1 / ratio for ratio in ratios.values()) + other_count)
-            min_probe_s = self._get_min_probe_s()
+            idle_probe_s = self._limiter.idle_probe_s
             for name in sorted(changed) if tick % _FULL_SCAN_TICKS else self.connections:
-                probe_after_s = limits.idle_probe_s
+                probe_after_s = idle_probe_s
                 if name in ratios:
                     probe_after_s = ratios[name] * urgent_s
                 elif current and view.has_unsaved_work(name):
                     probe_after_s = min(probe_after_s, _UPLOADING_PROBE_RATIO * urgent_s)
-                self.connections[name].set_probe_interval(max(probe_after_s, min_probe_s))
+                self.connections[name].set_probe_interval(probe_after_s)
             self._send_overdue_messages(now)
 
     def _send_overdue_messages(self, now: float) -> None:

@@ -13,7 +13,6 @@ from peermoe.blobs.exchange import BlobExchange, Offer
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import Pin
 from peermoe.blobs.upload import request_store
-from peermoe.coordinator.byte_bucket import ByteBucket
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.shared_cache import SharedWeightsCache
@@ -23,20 +22,20 @@ from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.masking import SumTerms
 from peermoe.model.protocol import SHARED, ModelSpec, SharedAggregator, UpdateSummary
-from peermoe.protocol.byte_limits import MASK_SUM_COUNT, count_min_aggregation_bytes
+from peermoe.protocol.byte_limits import MASK_SUM_COUNT
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
+from peermoe.transport.limiter import ROUND_SHARE, ByteLimiter
+from peermoe.transport.limiter import Priority as TokenPriority
 
 logger = logging.getLogger(__name__)
 
 AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 
 _LOAD_ATTEMPTS = 3
-# Shared updates use at most this share of the optional bytes. The rest is left for API requests.
+# An aggregation of more than the fewest updates uses at most this share of the round's grant.
 _MAX_SAMPLE_SHARE = 0.7
-# For headers, and for the commits of requests whose tokens are already granted.
-_EXPECTED_BYTES_RATIO = 1.25
 
 
 class _MaskedUpdate(NamedTuple):
@@ -49,7 +48,7 @@ class SharedReducer:
     def __init__(
         self,
         core: CoreDriver,
-        bucket: ByteBucket,
+        limiter: ByteLimiter,
         sessions: Mapping[str, Connection],
         exchange: BlobExchange,
         worker: Worker,
@@ -61,7 +60,7 @@ class SharedReducer:
         self._core = core
         self._view = view = core.view
         self._create_aggregator = create_aggregator
-        self._bucket = bucket
+        self._limiter = limiter
         self._sessions = sessions
         self._exchange = exchange
         self._worker = worker
@@ -75,11 +74,11 @@ class SharedReducer:
         self._update_layout = Layout({})
         # None for a clinic that declined, or whose offer was refused.
         self._updates: dict[str, _MaskedUpdate | None] = {}
-        # The optional bytes that are available to this round's updates and mask sums.
+        # The tokens for this round's updates and mask sums, as of the first offer.
         self._available_bytes = 0.0
         self._sample_size: int | None = 0
         self._set_sample_size(None)
-        core.on_shared_update, bucket.count_expected_bytes = self._collect_update, self._count_expected_bytes
+        core.on_shared_update = self._collect_update
 
     def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
         clinic, offer = effect.clinic, effect.offer
@@ -99,48 +98,14 @@ class SharedReducer:
             self._core.send_event(events.ProblemFound("invalid_shared_update", clinic, message))
             return
         size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
-        # Later readings of the meter include the accepted updates, which must not count twice.
-        available_bytes = self._count_available_bytes() + self._count_received_bytes()
-        self._available_bytes = min(available_bytes, self._available_bytes) if accepted else available_bytes
+        if not accepted:
+            self._available_bytes = self._limiter.count_tokens(TokenPriority.BULK)
         if size * (len(accepted) + 1 + MASK_SUM_COUNT) > self._available_bytes:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
             return
         sources = [Source(self._sessions[clinic], None)]
         transfer = self._exchange.start_transfer(offer.digest, size, sources, Priority.SHARED_UPDATE)
         self._updates[clinic] = _MaskedUpdate(header, offer.envelopes, transfer)
-
-    def _count_received_bytes(self) -> int:
-        return sum(update.transfer.received for update in self._updates.values() if update)
-
-    def _count_available_bytes(self) -> int:
-        return self._bucket.count_aggregation_bytes(self._count_received_bytes())
-
-    def _count_expected_bytes(self) -> int:
-        """Return what requests must leave for the smallest aggregation, or for the accepted updates."""
-        if self._view.get_round() and not self._view.shared_sample:
-            return 0
-        accepted_count = sum(map(bool, self._updates.values()))
-        transfer_count = max(accepted_count, aggregation.MIN_TERM_COUNT) + MASK_SUM_COUNT
-        byte_count = transfer_count * 4 * self._update_layout.element_count
-        # A reserve for an aggregation that cannot fit would only stop the requests.
-        if not accepted_count and byte_count > self._bucket.get_limits().optional_bytes:
-            return 0
-        return int(_EXPECTED_BYTES_RATIO * byte_count) - self._count_received_bytes()
-
-    def count_min_bytes(self) -> int:
-        """Return the optional bytes that the next aggregation needs at least, or else its load."""
-        if not self._cache.weights:
-            return 2 * self._layout.file_size
-        return count_min_aggregation_bytes(self._update_layout)
-
-    def count_planned_bytes(self) -> int:
-        """Return the bytes of the transfers that may precede the next commit."""
-        sample_count = len(self._view.shared_sample)
-        if sample_count:
-            byte_count = 2 * sample_count * self._layout.file_size - self._count_received_bytes()
-            return max(min(byte_count, self._count_available_bytes()), 0)
-        needs_load = not self._cache.find_weights(self._view.state.get_head(SHARED).digest)
-        return self._layout.file_size if needs_load and self._has_allowance_for_load() else 0
 
     async def run_rounds(self) -> None:
         view, state = self._view, self._view.state
@@ -157,6 +122,9 @@ class SharedReducer:
             if view.shared_sample:
                 await self._merge_updates(round_number)
                 await self._move_isolated_head(round_number)
+            elif self._base_version < 0 and self._has_tokens_for_load():
+                # The round's grant pays for the next round's load.
+                await self._load_head()
             self._updates = {}
             self._core.send_event(events.SharedStepEnded())
             round_number += 1
@@ -171,14 +139,14 @@ class SharedReducer:
 
         Returns the number of the round that has opened, which is at least `round_number`.
         """
-        requested_size, self._base_version = 0, -1
+        requested_size, self._base_version, is_postponed = 0, -1, False
         await self._changed.wait_until(lambda: len(self._sessions) > 0)
         while (current := self._view.get_round()) is None or current.number < round_number:
             head = self._view.state.get_head(SHARED)
             if head.number != self._base_version:
                 requested_size = 0
             if head.number != self._base_version and (
-                self._cache.find_weights(head.digest) or self._has_allowance_for_load()
+                self._cache.find_weights(head.digest) or self._has_tokens_for_load()
             ):
                 self._set_sample_size(None)
                 if weights := await self._load_head():
@@ -187,9 +155,10 @@ class SharedReducer:
                     shapes = self._aggregator.get_update_shapes(tensors) if requested_size else {}
                     self._update_layout = Layout(shapes)
                 self._base_version = head.number
+            is_postponed = head.number != self._base_version
             self._set_sample_size(requested_size and self._limit_sample_size(requested_size))
             await self._changed.wait_for_change()
-        if self._base_version < 0 and not self._has_allowance_for_load():
+        if self._base_version < 0 and is_postponed:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
             message = (
                 "the shared parts stay unchanged in round %d: the byte allowance has no room to load them"
@@ -197,12 +166,13 @@ class SharedReducer:
             logger.warning(message, current.number)
         return current.number
 
-    def _has_allowance_for_load(self) -> bool:
-        """Whether the shared head takes at most half of the optional bytes. A sum may be a round later."""
-        return self._bucket.count_optional_bytes() >= 2 * self._layout.file_size
+    def _has_tokens_for_load(self) -> bool:
+        return self._limiter.count_tokens(TokenPriority.BULK) >= self._layout.file_size
 
     def _limit_sample_size(self, size: int) -> int:
-        available_bytes = _MAX_SAMPLE_SHARE * self._bucket.get_limits().optional_bytes
+        available_bytes = (
+            _MAX_SAMPLE_SHARE * ROUND_SHARE * self._view.allowance_bytes - self._layout.file_size
+        )
         max_size = int(available_bytes / (4 * self._update_layout.element_count)) - MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
@@ -319,7 +289,6 @@ class SharedReducer:
                 SumTerms(round_number, [update.envelopes[index] for update in updates], sizes, multipliers)
                 for index in range(len(unmaskers))
             ],
-            lambda byte_count: byte_count <= self._count_available_bytes(),
         )
 
         def compute_weights() -> Transfer:
@@ -343,6 +312,8 @@ class SharedReducer:
         offers = {Pin(SHARED, parent_version, weights.digest, lineage=SHARED): Offer(weights, Priority.MERGE)}
         candidates = self._core.request_effect(event, events.PlaceSharedWeights).candidates
         for index, peer in enumerate(candidates):
+            if index and not self._has_tokens_for_load():
+                break
             if connection := self._sessions.get(peer.name):
                 try:
                     await request_store(self._exchange, connection, offers, candidates[index + 1 :], 1)

@@ -7,7 +7,6 @@ lease. Its successor confirms no revocation until that lease has expired.
 import asyncio
 import math
 
-from peermoe.coordinator.read_confirmation import TOKEN_LEASE_SOURCE
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.ledger.recovery import count_majority
@@ -40,7 +39,7 @@ class TokenLease:
         answering_count = len(ledger.connections.keys() - ledger.list_stalled_witnesses())
         if answering_count < count_majority(len(ledger.get_known_state().genesis.witnesses)):
             raise RefusalError("ledger_unavailable", ledger.describe_wait())
-        async with self._confirm_reads(TOKEN_LEASE_SOURCE):
+        async with self._confirm_reads():
             pass
         self._expires_at = max(self._expires_at, now + TOKEN_LEASE_S)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -22,10 +22,8 @@ async def fetch_mask_sum(
     exchange: BlobExchange,
     connections: Sequence[Connection | None],
     terms: Sequence[SumTerms],
-    has_allowance: Callable[[int], bool],
 ) -> Residues:
-    """`connections` and `terms` are per unmasker. The first two sums are already charged to the allowance;
-    `has_allowance(byte_count)` admits those that replace a failed unmasker's. Raises RefusalError."""
+    """`connections` and `terms` are per unmasker. Raises RefusalError."""
     total = np.zeros(sum(terms[0].sizes), np.uint32)
     available = {index: connection for index, connection in enumerate(connections) if connection}
     missing_shares = set(range(UNMASKER_COUNT))
@@ -48,6 +46,4 @@ async def fetch_mask_sum(
         await asyncio.gather(*(add_shares(*item) for item in assignment.items()))
         if not missing_shares:
             return total
-        if not has_allowance(len(missing_shares) * total.nbytes):
-            raise RefusalError("allowance_used", "the byte allowance has no room for another unmasker's sum")
     raise RefusalError("unmasking_failed", "two of the round's three unmaskers failed")

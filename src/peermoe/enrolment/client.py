@@ -19,6 +19,8 @@ from peermoe.transport.dial import connect_blocking_socket
 T = TypeVar("T")
 
 _MAX_REPLY_BYTES: Final = 16 << 20
+# The coordinator has completed the handshake, and its byte limiter may delay the reply.
+_REPLY_TIMEOUT_S = 10 * HTTP_TIMEOUT_S
 
 
 class NoCoordinatorError(RefusalError):
@@ -88,7 +90,7 @@ class EnrolmentClient:
         for address in self._addresses:
             try:
                 with closing(connect_coordinator(address, self._context, self._source_host)) as connection:
-                    connection.sock.settimeout(HTTP_TIMEOUT_S)
+                    connection.sock.settimeout(_REPLY_TIMEOUT_S)
                     connection.request("POST", path, msgspec.json.encode(body), {"Connection": "close"})
                     response = connection.getresponse()
                     content = response.read(_MAX_REPLY_BYTES)

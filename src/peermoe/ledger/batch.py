@@ -35,8 +35,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     snapshot_index: int
     is_snapshot: bool = False
     payload: bytes
-    # How much of the current byte allowance the coordinator had used; its successor continues from there.
-    used_allowance_bytes: int = 0
+    # Releases up to 0.2.1 stored a byte count here, which the hash covers.
+    reserved: int = 0
 
     def compute_hash(self) -> bytes:
         """Format 2 hashes the uncompressed content, so the chain does not depend on the compressor."""

@@ -195,12 +195,6 @@ class BatchLog:
         last = self._decode_last_row(*row)
         return LogPosition(state.first_index, last.index, last.epoch, row[1], last.snapshot_index)
 
-    def count_tail_bytes(self, after_index: int) -> int:
-        """Return the size of the batches after `after_index`, from the last snapshot on."""
-        first_index = max(after_index + 1, self.get_position().snapshot_index)
-        query = "SELECT TOTAL(LENGTH(content)) FROM batches WHERE batch_index >= ?"
-        return int(self._database.execute(query, (first_index,)).fetchone()[0])
-
     def get_first_index(self) -> int:
         return self.read_state().first_index
 

@@ -6,7 +6,7 @@ The driver sends each witness `get_request(witness)`, one request at a time, and
 from collections.abc import Collection, Mapping
 from itertools import dropwhile
 
-from peermoe.ledger.batch import Batch, count_batch_bytes, is_chained
+from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LogPosition
 from peermoe.ledger.witness import Promise, ReadBatches, WitnessReply, WitnessRequest
 
@@ -33,7 +33,6 @@ class Recovery:
         # The adopted log from its last committed snapshot on, once recovery is complete.
         self.adopted: list[Batch] | None = None
         self.nonce = nonce
-        self.read_bytes = 0
         self._witness_count = len(witnesses)
         self._local_tail = local_tail
         # The genesis batch alone may be encoded differently from the stored one.
@@ -55,7 +54,7 @@ class Recovery:
         if self.adopted is not None:
             return None
         if witness not in self._replies:
-            return Promise(self.epoch, self.nonce, self._poll, self._local_tail[-1].index)
+            return Promise(self.epoch, self.nonce, self._poll)
         if self._target and witness == self._source:
             return ReadBatches(_get_start_index(self._target) + len(self._read), self._page_bytes)
         return None
@@ -64,7 +63,6 @@ class Recovery:
         if request != self.get_request(witness):
             return
         if isinstance(request, ReadBatches):
-            self.read_bytes += count_batch_bytes(reply.batches)
             self._extend_read(reply.batches)
         elif self.epoch and not reply.is_accepted:
             self._raise_epoch(max(self.epoch, reply.promised_epoch) + 1)

@@ -88,16 +88,6 @@ class Replication:
             if progress.confirmed_poll >= poll and not progress.admission
         }
 
-    def list_current_voters(self) -> set[str]:
-        """Return this epoch's voters that have the adopted log and every committed batch."""
-        return {
-            name
-            for name, progress in self._progress.items()
-            if progress.promised_epoch == self.epoch
-            and not progress.admission
-            and progress.acknowledged_index >= max(self.committed_index, self._first_own_index - 1)
-        }
-
     def is_caught_up(self, witness: str) -> bool:
         """Whether the witness votes and has the whole history, so that another may lose its disk."""
         progress = self._progress[witness]
@@ -116,9 +106,7 @@ class Replication:
             self.handle_failure(witness)
         self._progress[witness].first_index = reply.position.first_index
 
-    def append_batch(
-        self, payload: bytes, last_sequence: int, *, is_snapshot: bool = False, used_allowance_bytes: int = 0
-    ) -> Batch:
+    def append_batch(self, payload: bytes, last_sequence: int, *, is_snapshot: bool = False) -> Batch:
         batch = Batch(
             index=self.last_index + 1,
             epoch=self.epoch,
@@ -127,7 +115,6 @@ class Replication:
             snapshot_index=self._snapshot_index,
             is_snapshot=is_snapshot,
             payload=payload,
-            used_allowance_bytes=used_allowance_bytes,
         )
         self._tail.append(batch)
         self._hashes.append(batch.compute_hash())

@@ -28,8 +28,6 @@ class Promise(_Request, frozen=True):
     nonce: str
     # Tells the coordinator when it sent the request; the witness ignores it.
     poll: int = 0
-    # Set in a recovery: the last batch of the coordinator's own copy. It will read the later ones.
-    stored_index: int | None = None
 
 
 class Append(_Request, frozen=True):

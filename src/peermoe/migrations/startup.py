@@ -1,5 +1,6 @@
 """The migrations of each kind of node, oldest first."""
 
+import shutil
 from collections.abc import Callable
 
 from peermoe.config import ClinicConfig, CoordinatorConfig
@@ -9,7 +10,8 @@ from peermoe.migrations.served_bundle import migrate_served_files
 from peermoe.migrations.unowned_state import mark_unowned_state
 
 
-def _delete_dial_counts(config: ClinicConfig, _: NetworkCreated) -> None:
+def _delete_dial_counts(config: ClinicConfig | CoordinatorConfig, _: NetworkCreated) -> None:
+    shutil.rmtree(config.state_directory / "reconnects", ignore_errors=True)
     for path in config.state_directory.glob("dials.sqlite*"):
         path.unlink()
 
@@ -20,7 +22,10 @@ _CLINIC_MIGRATIONS: list[Callable[[ClinicConfig, NetworkCreated], None]] = [
     migrate_served_files,
 ]
 
-_COORDINATOR_MIGRATIONS: list[Callable[[CoordinatorConfig, NetworkCreated], None]] = [migrate_enrolment_files]
+_COORDINATOR_MIGRATIONS: list[Callable[[CoordinatorConfig, NetworkCreated], None]] = [
+    migrate_enrolment_files,
+    _delete_dial_counts,
+]
 
 
 def migrate_clinic_state(config: ClinicConfig, genesis: NetworkCreated) -> None:

@@ -310,8 +310,6 @@ class DescribeRelease(_Message, frozen=True):
     release: ShortText
     # Of the caller's promotion, if that names `release`.
     promotion_version: Count | None = None
-    # False if the caller has spent no tokens. The answer then waits until the token bucket admits it.
-    is_prepaid: bool = True
 
 
 # From the coordinator to a clinic. Each is sent only after the records before it are committed.
@@ -355,7 +353,8 @@ class Welcome(_Message, frozen=True):
     # expert -> the head's number on the clinic's lineage
     min_versions: dict[int, int]
     revoked_keys: list[str]
-    probe_interval_s: float
+    # The time in which the clinic's byte limiter gains its part of one allowance.
+    period_s: float
     # Experts that the clinic has contributed to through the API.
     followed: list[int] = []
     approval: Approval | None = None
@@ -363,6 +362,7 @@ class Welcome(_Message, frozen=True):
     report_delay_s: float = 0.015
     # How long a busy coordinator may take to answer a probe, which waits behind other clinics' frames.
     max_answer_delay_s: float = 0.0
+    clinic_count: int = 1
     # Whether `Hello.legacy_versions` are from another network.
     has_foreign_state: bool = False
 
@@ -486,7 +486,7 @@ class RoundOpen(_Message, frozen=True):
     unmasking_keys: list[PublicKey]
     # A trainer that works for longer than this without a break is reported as overdue.
     deadline_s: float
-    # Set if the byte allowance has no room for a whole round.
+    # Set if the clinic has already contributed some of the round's experts.
     max_expert_count: int | None = None
 
 

@@ -101,6 +101,8 @@ class Status(msgspec.Struct, kw_only=True):
     retention_limit: int | None = None
     full_model_exchange_bytes: int
     allowance_bytes: int
+    # While no round closes, each such time has one allowance.
+    allowance_period_s: float
     is_paused: bool = False
     # Whether the witnesses have confirmed, during this request, that no other coordinator has taken over.
     is_confirmed: bool = False

@@ -13,13 +13,14 @@ from peermoe.errors import RefusalError
 from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, PUSH_BIT, Greeting, Kind
 from peermoe.transport.frames import PROTOCOL_VERSION as PROTOCOL_VERSION
 from peermoe.transport.inflows import Downlink, Inflow, Inflows
+from peermoe.transport.limiter import Account, ByteLimiter
 from peermoe.transport.liveness import FailureDetector
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.outflows import BulkData as BulkData
 from peermoe.transport.outflows import Outflows
 from peermoe.transport.pacer import Pacer
 from peermoe.transport.stream import READ_BUFFER_BYTES, TlsStream
-from peermoe.transport.tls import Identity
+from peermoe.transport.tls import COORDINATOR_ROLE, Identity
 from peermoe.transport.uplink import Uplink
 
 logger = logging.getLogger(__name__)
@@ -27,8 +28,8 @@ logger = logging.getLogger(__name__)
 _MAX_CONCURRENT_REQUESTS: Final = 1024
 _DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 # Reading an enumeration's member costs as much as parsing a header.
-_REJECTION, _PING, _PONG, _NOTIFICATION, _DATA = map(
-    int, (Kind.REJECTION, Kind.PING, Kind.PONG, Kind.NOTIFICATION, Kind.DATA)
+_REJECTION, _PING, _PONG, _FRAGMENT, _NOTIFICATION, _DATA = map(
+    int, (Kind.REJECTION, Kind.PING, Kind.PONG, Kind.FRAGMENT, Kind.NOTIFICATION, Kind.DATA)
 )
 
 Response = msgspec.Struct | BulkData | None
@@ -63,6 +64,7 @@ class Link:
     pacer: Pacer | None
     # Returns the handler for an authenticated identity, or raises RefusalError.
     authorise: Callable[["Connection"], Handler]
+    limiter: ByteLimiter | None = None
     read_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(READ_BUFFER_BYTES)))
 
 
@@ -76,6 +78,8 @@ class Connection:
         self._stream = stream
         self.lease = link.detector.create_lease(self)
         self._outflows = Outflows(stream, self.lease, link.uplink, link.pacer)
+        self._account = self._outflows.account = self._create_account()
+        self._fragments = bytearray()
         self._inflows = Inflows(link.downlink, self._outflows)
         self._handler: Handler | None = None
         self._max_frame_bytes = 0
@@ -101,6 +105,15 @@ class Connection:
     def sent_bytes(self) -> int:
         return self._outflows.sent_bytes
 
+    @property
+    def is_throttled(self) -> bool:
+        """Whether either end waits for the limiter."""
+        return self._account is not None and self._account.is_throttled
+
+    def pay_peer(self, byte_count: int) -> bool:
+        """See `Account.pay_peer`."""
+        return self._account is None or self._account.pay_peer(byte_count)
+
     def start_call(self, request: msgspec.Struct, *, is_watched: bool = True) -> asyncio.Future[bytes]:
         """A watched call has no timeout while the peer answers probes, and fails once it does not."""
         call_id = self._send_request(request, is_watched)
@@ -114,6 +127,19 @@ class Connection:
         self, request: msgspec.Struct, response_type: type[T], *, is_watched: bool = True
     ) -> T:
         return self.decode_response(await self.start_call(request, is_watched=is_watched), response_type)
+
+    async def call_within(self, request: msgspec.Struct, timeout_s: float) -> bytes:
+        """Make an unwatched call. The timeout starts again while a live peer waits for the limiter."""
+        call = self.start_call(request, is_watched=False)
+        try:
+            was_throttled = True
+            while was_throttled or (self.is_throttled and not self.is_stalled):
+                was_throttled = self.is_throttled and not self.is_stalled
+                if (await asyncio.wait([call], timeout=timeout_s))[0]:
+                    return call.result()
+            raise TimeoutError(f"{self.identity.name} has not answered within {timeout_s:g} s")
+        finally:
+            call.cancel()
 
     def decode_response(self, body: bytes, response_type: type[T]) -> T:
         try:
@@ -196,8 +222,13 @@ class Connection:
     def count_uploads(self) -> int:
         return len(self._outflows.flows)
 
+    def compute_probe_delay(self) -> float:
+        return self._account.compute_probe_delay() if self._account else 0.0
+
     def send_probe(self) -> None:
         self._outflows.add_frame(Kind.PING)
+        if self._account:
+            self._account.charge_probe()
 
     def read_statistics(self) -> TcpStatistics | None:
         return self._outflows.read_statistics()
@@ -211,6 +242,17 @@ class Connection:
             self._outflows.add_frame(Kind.CANCEL, b"", flow_id)
         for flow in list(self._outflows.flows.values()):
             flow.abort(RefusalError("no_progress", message))
+
+    def _create_account(self) -> Account | None:
+        if (limiter := self._link.limiter) is None:
+            return None
+        coordinator_count = (not limiter.is_clinic) + (self.identity.role == COORDINATOR_ROLE)
+        if not coordinator_count:
+            return None
+        statistics = self._stream.read_statistics()
+        return Account(
+            limiter, self._outflows, statistics.segment_bytes if statistics else 0, coordinator_count
+        )
 
     def _allocate_id(self) -> int:
         self._next_id = self._next_id % (PUSH_BIT - 1) + 1
@@ -308,13 +350,24 @@ class Connection:
                 self._finish_connection(refusal)
             elif not self.greeted.done():
                 self._check_greeting(msgspec.msgpack.decode(body, type=Greeting))
-            elif kind == _NOTIFICATION:
-                self._handler.handle_notification(self, body)
+            elif kind >= _NOTIFICATION:
+                if self._fragments:
+                    body, self._fragments = bytes(self._fragments) + body, bytearray()
+                if kind == _NOTIFICATION:
+                    self._handler.handle_notification(self, body)
+                else:
+                    self.lease.record_activity()
+                    self._dispatch_call_frame(self._handler, kind, priority, frame_id, body)
             elif kind == _PING:
                 self._outflows.add_frame(Kind.PONG)
-            elif kind != _PONG:
-                self.lease.record_activity()
-                self._dispatch_call_frame(self._handler, kind, priority, frame_id, body)
+                if self._account:
+                    self._account.refund_answer()
+            elif kind == _FRAGMENT:
+                self._fragments += body
+                if len(self._fragments) > self._max_frame_bytes:
+                    raise RefusalError("message_too_large", f"fragments exceed {self._max_frame_bytes} bytes")
+            elif kind > _PONG and self._account:
+                self._account.handle_frame(kind, priority, frame_id)
         except _DECODE_ERRORS as error:
             logger.warning("malformed message from %s: %s", self.identity.name, error)
             self.reject_peer("malformed_message", str(error))
@@ -364,6 +417,8 @@ class Connection:
                 raise RefusalError(f"{name}_mismatch", message)
         self._outflows.set_peer_cap(greeting.downlink_bytes_per_s)
         self.greeted.set_result(None)
+        if self._account:
+            self._account.open()
 
     def _answer_request(self, handler: Handler, call_id: int, body: bytes) -> None:
         try:

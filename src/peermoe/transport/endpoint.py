@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Any, Final, Literal
 
@@ -16,6 +17,7 @@ from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import find_proxy
 from peermoe.transport.frames import PROTOCOL_VERSION, Greeting
 from peermoe.transport.inflows import Downlink
+from peermoe.transport.limiter import CLIENT_HELLO_BYTES, HANDSHAKE_BYTES, SYN_BYTES, ByteLimiter
 from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
 from peermoe.transport.meter import ByteMeter
 from peermoe.transport.network import TLS_NETWORK, Network
@@ -26,11 +28,6 @@ from peermoe.transport.stream import TlsStream
 from peermoe.transport.uplink import Uplink
 
 PartitionScope = Literal["all", "peers", "none"]
-# Receives the remote host, the remote node's name unless the handshake failed, and whether the node was
-# refused for a reason that lasts until an operator acts.
-_HandshakeCallback = Callable[[str, str | None, bool], None]
-# OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
-_EXPIRED_VERIFY_CODE: Final = 10
 
 # A handshake between peers gets this multiple of the operation timeout. No caller blocks on it, and a retry
 # would add to the load that has delayed it.
@@ -50,7 +47,9 @@ class Endpoint:
         tasks: TaskOwner,
         source_host: str | None = None,
         streams: Network = TLS_NETWORK,
+        limiter: ByteLimiter | None = None,
     ) -> None:
+        """`limiter` applies to every connection that has a coordinator at either end."""
         self.identity = streams.load_identity(credentials)
         # role of the remote node -> its handler
         self.handlers: Mapping[str, Handler] = {}
@@ -68,6 +67,7 @@ class Endpoint:
         self._source_host = source_host
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
+        self._unpaid_hosts: set[str] = set()
         self._handshakes = ConnectionLimit(_MAX_HANDSHAKE_COUNT)
         uplink_rate, downlink_rate = (
             link.uplink_mbps * BYTES_PER_MEGABIT,
@@ -91,23 +91,13 @@ class Endpoint:
             self.detector,
             Pacer(uplink_rate) if link.enforce else None,
             self._authorise_connection,
+            limiter,
         )
         self._pool = PeerPool(self._dial_peer, self.detector, tasks)
 
-    def start_listening(
-        self,
-        address: str,
-        meter: ByteMeter | None = None,
-        on_handshake: _HandshakeCallback = lambda *_: None,
-        postpones_early: Callable[[], bool] = lambda: False,
-        is_standby: Callable[[], bool] = lambda: False,
-    ) -> None:
-        """While `postpones_early()` is true, a handshake with `is_early` ends after its first message.
-
-        So does one with `skips_standby` while `is_standby()` is true.
-        """
-        streams = self._streams.accept_streams(address, self._credentials, meter, postpones_early, is_standby)
-        self._tasks.start_service(self._accept_connections(streams, on_handshake))
+    def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
+        streams = self._streams.accept_streams(address, self._credentials, meter)
+        self._tasks.start_service(self._accept_connections(streams))
 
     def reload_credentials(self) -> None:
         """Use the current certificate files for new connections."""
@@ -119,27 +109,45 @@ class Endpoint:
         credentials: Credentials | None = None,
         handshake_timeout_s: float = OPERATION_TIMEOUT_S,
         on_connect: Callable[[], None] = lambda: None,
-        connect_timeout_s: float = OPERATION_TIMEOUT_S,
-        is_early: bool = False,
-        skips_standby: bool = False,
     ) -> Connection:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
-        if self._partition == "all":
-            raise ConnectionRefusedError("this node is partitioned")
-        async with limit_running_time(connect_timeout_s):
-            stream = await self._streams.connect_stream(
-                address, credentials or self._credentials, self._source_host, is_early, skips_standby
-            )
+        stream = await self._connect_stream(address, credentials)
         on_connect()
-        with contextlib.ExitStack() as cleanup:
-            async with limit_running_time(handshake_timeout_s):
-                connection = self._open_connection(stream, await _complete_handshake(stream))
-                connection.lease.is_proxied = find_proxy(*split_address(address)) is not None
-                cleanup.callback(connection.abort)
-                if error := await asyncio.shield(connection.greeted):
-                    raise error
-            cleanup.pop_all()
-        return connection
+        async with limit_running_time(handshake_timeout_s):
+            return await self._greet_peer(address, stream, await _complete_handshake(stream))
+
+    async def dial_coordinator(
+        self,
+        address: str,
+        credentials: Credentials | None = None,
+        handshake_timeout_s: float = OPERATION_TIMEOUT_S,
+        on_connect: Callable[[], None] = lambda: None,
+        rank: int = 0,
+    ) -> Connection:
+        """Like `dial_node`, but first wait for the tokens of both ends' handshakes."""
+        limiter = self.link.limiter
+        assert limiter
+        # The bytes between two coordinators count at both addresses.
+        cost_factor = 1 if limiter.is_clinic else 2
+        await limiter.wait_for_tokens(cost_factor * HANDSHAKE_BYTES, rank)
+        limiter.charge_bytes(cost_factor * SYN_BYTES)
+        stream = await self._connect_stream(address, credentials)
+        async with limit_running_time(handshake_timeout_s):
+            # No tokens are held during the TCP handshake, so an unreachable address delays no other.
+            with contextlib.ExitStack() as cleanup:
+                cleanup.callback(stream.close)
+                await limiter.wait_for_tokens(byte_count := cost_factor * (HANDSHAKE_BYTES - SYN_BYTES), -1)
+                limiter.charge_bytes(byte_count)
+                cleanup.pop_all()
+            on_connect()
+            try:
+                certificate = await _complete_handshake(stream)
+            except (OSError, asyncio.CancelledError) as error:
+                if not isinstance(error, ssl.SSLCertVerificationError):
+                    # A TLS 1.3 client's handshake ends with the server's first answer, so none has arrived.
+                    limiter.charge_bytes(cost_factor * CLIENT_HELLO_BYTES - byte_count)
+                raise
+            return await self._greet_peer(address, stream, certificate)
 
     async def connect_peer(self, peer: Peer) -> Connection:
         """Return the pooled connection to a clinic. Raises ConnectionError if the clinic is unreachable."""
@@ -217,17 +225,23 @@ class Endpoint:
         callback = on_connect if self._partition == "none" else lambda: None
         return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S, callback)
 
-    async def _accept_connections(
-        self, streams: AsyncIterator[tuple[TlsStream, str]], on_handshake: _HandshakeCallback
-    ) -> None:
-        async for stream, host in streams:
-            self._tasks.start_task(self._serve_stream(stream, host, on_handshake))
+    async def _connect_stream(self, address: str, credentials: Credentials | None) -> TlsStream:
+        if self._partition == "all":
+            raise ConnectionRefusedError("this node is partitioned")
+        async with limit_running_time(OPERATION_TIMEOUT_S):
+            return await self._streams.connect_stream(
+                address, credentials or self._credentials, self._source_host
+            )
 
-    async def _serve_stream(self, stream: TlsStream, host: str, on_handshake: _HandshakeCallback) -> None:
-        name, is_refused = None, False
-        try:
+    async def _accept_connections(self, streams: AsyncIterator[tuple[TlsStream, str]]) -> None:
+        async for stream, host in streams:
+            self._tasks.start_task(self._serve_stream(stream, host))
+
+    async def _serve_stream(self, stream: TlsStream, host: str) -> None:
+        with contextlib.suppress(OSError):
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
                 with self._handshakes.track_connection(host):
+                    await self._hold_unpaid_host(stream, host)
                     certificate = await _complete_handshake(stream)
                 if self.serve_http and (stream.is_http or not certificate):
                     self.serve_http(stream, host)
@@ -236,16 +250,32 @@ class Endpoint:
                     stream.close()
                     return
                 connection = self._open_connection(stream, certificate)
-                name = connection.identity.name
-                is_refused = isinstance(await asyncio.shield(connection.greeted), RefusalError)
-                if connection.peer_protocol_version is None and not is_refused:
-                    # `doctor` sends no greeting. Its handshake is metered, but is no reconnection.
-                    return
-        except OSError as error:
-            if tls.is_postponement(error):
-                return
-            is_refused = getattr(error, "verify_code", None) == _EXPIRED_VERIFY_CODE
-        on_handshake(host, name, is_refused)
+                await asyncio.shield(connection.greeted)
+                limiter = self.link.limiter
+                if connection.peer_protocol_version is None and limiter and not limiter.is_clinic:
+                    # `doctor` sends no greeting, and has no bucket.
+                    limiter.charge_command(HANDSHAKE_BYTES)
+                    self._unpaid_hosts.add(host)
+
+    async def _hold_unpaid_host(self, stream: TlsStream, host: str) -> None:
+        """Only an enrolled key can mark a host, and its handshakes wait only after many unpaid ones."""
+        if host in self._unpaid_hosts and self.link.limiter:
+            with contextlib.ExitStack() as cleanup:
+                cleanup.callback(stream.close)
+                await self.link.limiter.wait_for_command(is_urgent=True)
+                cleanup.pop_all()
+            self._unpaid_hosts.discard(host)
+
+    async def _greet_peer(self, address: str, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
+        connection = self._open_connection(stream, certificate)
+        connection.lease.is_proxied = find_proxy(*split_address(address)) is not None
+        try:
+            if error := await asyncio.shield(connection.greeted):
+                raise error
+        except BaseException:
+            connection.abort()
+            raise
+        return connection
 
     def _open_connection(self, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
         connection = Connection(self.link, stream, tls.parse_peer_identity(certificate))

@@ -28,17 +28,23 @@ class Kind(enum.IntEnum):
     REJECTION = 1
     PING = 2
     PONG = 3
-    NOTIFICATION = 4
-    REQUEST = 5
-    RESPONSE = 6
+    # The limiter's. The id is a byte count, and the priority a `limiter.Priority`.
+    TOKEN_REQUEST = 4
+    TOKENS = 5
+    # The frames from here on keep their order, and wait for the limiter. The body of the next one that is not
+    # a fragment starts with those of the fragments.
+    FRAGMENT = 6
+    NOTIFICATION = 7
+    REQUEST = 8
+    RESPONSE = 9
     # Ends a call, or a flow before its last byte.
-    REFUSAL = 7
+    REFUSAL = 10
     # From a flow's receiver: stop the flow; raise its priority; suspend all flows above a priority value.
-    CANCEL = 8
-    PRIORITY = 9
-    LIMIT = 10
-    DATA = 11
-    LAST_DATA = 12
+    CANCEL = 11
+    PRIORITY = 12
+    LIMIT = 13
+    DATA = 14
+    LAST_DATA = 15
 
 
 class Greeting(msgspec.Struct, frozen=True, array_like=True):

@@ -70,6 +70,9 @@ class Target(Protocol):
 
     def count_uploads(self) -> int: ...
 
+    def compute_probe_delay(self) -> float:
+        """Return how long the byte limiter postpones the next probe."""
+
     def send_probe(self) -> None: ...
 
     def read_statistics(self) -> TcpStatistics | None: ...
@@ -246,7 +249,11 @@ class FailureDetector:
 
     def probe_lease(self, lease: Lease) -> None:
         """Probe at once, unless a probe is outstanding."""
-        if lease.probed_at is None and lease in self.leases:
+        if lease.probed_at is not None or lease not in self.leases:
+            return
+        if delay_s := lease.target.compute_probe_delay():
+            self._push_lease(lease, self.loop.time() + min(delay_s + TICK_S, _STALLED_TICK_COUNT * TICK_S))
+        else:
             lease.send_probe(self.loop.time())
             self._probed[lease] = None
             self._start_timer(self.loop.time() + TICK_S)
@@ -344,7 +351,8 @@ class FailureDetector:
                 self._expire_lease(lease)
                 return
             # The process is paused. Its connection is worth keeping for as long as its machine answers.
-            lease.send_probe(-math.inf)
+            if not lease.target.compute_probe_delay():
+                lease.send_probe(-math.inf)
             lease.silence_s = OPERATION_TIMEOUT_S / 2
         self._push_lease(lease, now + _STALLED_TICK_COUNT * TICK_S)
 

@@ -7,7 +7,7 @@ import logging
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from typing import Any, Protocol
 
 from peermoe.config import Credentials, split_address
@@ -36,22 +36,12 @@ class Network(Protocol):
         """Use the current certificate files for new streams."""
 
     async def connect_stream(
-        self,
-        address: str,
-        credentials: Credentials,
-        source_host: str | None,
-        is_early: bool,
-        skips_standby: bool,
+        self, address: str, credentials: Credentials, source_host: str | None
     ) -> TlsStream:
         """Raises OSError."""
 
     def accept_streams(
-        self,
-        address: str,
-        credentials: Credentials,
-        meter: ByteMeter | None,
-        postpones_early: Callable[[], bool],
-        is_standby: Callable[[], bool],
+        self, address: str, credentials: Credentials, meter: ByteMeter | None
     ) -> AsyncIterator[tuple[TlsStream, str]]:
         """Listen at once, and yield each stream with its remote host. Raises InputError if that fails."""
 
@@ -64,26 +54,14 @@ class TlsNetwork:
         _get_context.cache_clear()
 
     async def connect_stream(
-        self,
-        address: str,
-        credentials: Credentials,
-        source_host: str | None,
-        is_early: bool,
-        skips_standby: bool,
+        self, address: str, credentials: Credentials, source_host: str | None
     ) -> TlsStream:
         context = _get_context(credentials, is_server=False)
-        server_name = tls.format_early_server_name(split_address(address)[0]) if is_early else None
-        if skips_standby:
-            server_name = tls.format_search_server_name(split_address(address)[0])
+        server_name = split_address(address)[0]
         return TlsStream(await connect_socket(address, source_host), context, server_name=server_name)
 
     def accept_streams(
-        self,
-        address: str,
-        credentials: Credentials,
-        meter: ByteMeter | None,
-        postpones_early: Callable[[], bool],
-        is_standby: Callable[[], bool],
+        self, address: str, credentials: Credentials, meter: ByteMeter | None
     ) -> AsyncIterator[tuple[TlsStream, str]]:
         _get_context(credentials, is_server=True)
         try:
@@ -91,23 +69,16 @@ class TlsNetwork:
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error}") from error
         listener.setblocking(False)
-        return _accept_streams(listener, credentials, meter, postpones_early, is_standby)
+        return _accept_streams(listener, credentials, meter)
 
 
 TLS_NETWORK = TlsNetwork()
 
 
 @functools.cache
-def _get_context(
-    credentials: Credentials, *, is_server: bool, postpones_early: bool = False, is_standby: bool = False
-) -> ssl.SSLContext:
+def _get_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
     return tls.create_context(
-        credentials.ca_file,
-        credentials.certificate_file,
-        credentials.key_file,
-        is_server=is_server,
-        postpones_early=postpones_early,
-        is_standby=is_standby,
+        credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=is_server
     )
 
 
@@ -128,11 +99,7 @@ async def _accept_sockets(listener: socket.socket) -> AsyncIterator[tuple[socket
 
 
 async def _accept_streams(
-    listener: socket.socket,
-    credentials: Credentials,
-    meter: ByteMeter | None,
-    postpones_early: Callable[[], bool],
-    is_standby: Callable[[], bool],
+    listener: socket.socket, credentials: Credentials, meter: ByteMeter | None
 ) -> AsyncIterator[tuple[TlsStream, str]]:
     with listener:
         async for accepted, (host, *_) in _accept_sockets(listener):
@@ -140,12 +107,6 @@ async def _accept_streams(
                 # In a reconnection storm, handshakes with peers that have timed out would delay the others.
                 if is_established(accepted):
                     accepted.setblocking(False)
-                    context = _get_context(
-                        credentials,
-                        is_server=True,
-                        postpones_early=postpones_early(),
-                        is_standby=is_standby(),
-                    )
-                    yield TlsStream(accepted, context, meter), host
+                    yield TlsStream(accepted, _get_context(credentials, is_server=True), meter), host
                 elif meter:
                     meter.release_socket(accepted)

@@ -8,6 +8,7 @@ import msgspec
 
 from peermoe.errors import RefusalError
 from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, NON_URGENT_PRIORITY, Kind
+from peermoe.transport.limiter import Account
 from peermoe.transport.liveness import Lease
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import Pacer, estimate_wire_bytes
@@ -74,6 +75,8 @@ class Outflows:
         # The rank of the flow that is sent next.
         self.rank = 0
         self.is_discarding = False
+        # Set on a coordinator's connections.
+        self.account: Account | None = None
         self._stream = stream
         self._lease = lease
         self._uplink = uplink
@@ -95,6 +98,12 @@ class Outflows:
     ) -> None:
         if not self._control:
             self._uplink.add_control(self)
+        if self.account and kind > Kind.FRAGMENT:
+            if not self.account.queue_frame(kind, body, frame_id, priority):
+                self._loop.call_soon(self._lease.target.abort)
+            return
+        if self.account and kind == Kind.REJECTION:
+            self._control += self.account.take_frames()
         self._control += (HEADER.pack(len(body), kind, priority, frame_id), body)
 
     def add_refusal(self, frame_id: int, error: RefusalError) -> None:
@@ -150,6 +159,13 @@ class Outflows:
             self._chunk_bytes = record_count * MAX_RECORD_BYTES
             self._stream.limit_unsent_bytes(self._chunk_bytes)
 
+    def count_bulk_bytes(self) -> int:
+        return sum(flow.count_available_bytes() + HEADER.size for flow in self._available.values())
+
+    def resume_writing(self) -> None:
+        self._uplink.add_control(self)
+        self._unblock_bulk()
+
     def count_urgent_bytes(self) -> int:
         return sum(
             flow.count_available_bytes()
@@ -160,6 +176,8 @@ class Outflows:
     def read_statistics(self) -> TcpStatistics | None:
         """The kernel's, with the bytes that this process still has to hand to it counted as unsent."""
         statistics = self._stream.read_statistics()
+        if statistics and self.account:
+            self.account.charge_retransmissions(statistics.retransmitted_bytes)
         if statistics and self._stream.unsent_bytes:
             return statistics._replace(unsent_bytes=statistics.unsent_bytes + self._stream.unsent_bytes)
         return statistics
@@ -167,12 +185,20 @@ class Outflows:
     def write_frames(self, max_bulk_bytes: int) -> int:
         """Write the control frames and some bulk data with one call. Return the number of bytes."""
         parts, self._control = self._control, []
+        if account := self.account:
+            parts += account.take_frames()
+            if max_bulk_bytes:
+                max_bulk_bytes = account.limit_bulk_bytes(max_bulk_bytes, sum(map(len, parts)))
+                if not max_bulk_bytes:
+                    self._block_bulk()
         if max_bulk_bytes:
             self._append_chunks(parts, min(max_bulk_bytes, self._chunk_bytes))
         if not parts or self.is_discarding:
             return 0
         data = b"".join(parts)
         self.sent_bytes += len(data)
+        if account:
+            account.charge_write(len(data))
         if self._pacer:
             self._pacer.submit_frame(len(data), CONTROL_PRIORITY, lambda: self._write_data(data))
         else:
@@ -183,8 +209,14 @@ class Outflows:
 
     def close(self) -> None:
         """Write the remaining control frames past any cap or delay, and end all flows."""
+        if self.account:
+            self._control += self.account.take_frames()
+            self.read_statistics()
+            self.account.close()
         if not self.is_discarding and (data := b"".join(self._control)):
             self._stream.write_data(data)
+            if self.account:
+                self.account.charge_write(len(data))
         self._control, self.is_discarding = [], True
         for flow_id in list(self.flows):
             self.remove_flow(flow_id)

@@ -50,6 +50,9 @@ class _Dial:
     def count_uploads(self) -> int:
         return 0
 
+    def compute_probe_delay(self) -> float:
+        return 0.0
+
     def send_probe(self) -> None:
         pass
 

@@ -48,7 +48,7 @@ class TlsStream:
                 plain, is_server, do_handshake_on_connect=False, server_hostname=server_name
             )
         self.is_closed = False
-        self.unsent_bytes = 0
+        self.unsent_bytes = self._byte_count = 0
         # While true, a slow sender's data is read in batches, which delays it by up to `CHUNK_S`.
         self.expects_bulk_data = False
         # Called when the kernel has taken data that had to wait.
@@ -114,6 +114,12 @@ class TlsStream:
     def read_statistics(self) -> TcpStatistics | None:
         return None if self.is_closed else read_statistics(self._socket)
 
+    def count_bytes(self) -> int:
+        """Return the IP-level bytes of a metered stream, also after its close."""
+        if self._socket_meter and not self.is_closed:
+            self._byte_count = self._socket_meter.count_final_bytes()
+        return self._byte_count
+
     def write_data(self, data: bytes) -> None:
         if self.is_closed:
             return
@@ -127,6 +133,7 @@ class TlsStream:
     def close(self) -> None:
         if self.is_closed:
             return
+        self.count_bytes()
         self.is_closed = True
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)

@@ -1,7 +1,6 @@
 """Mutual TLS 1.3. The certificate's subject is the node's identity; host names play no part."""
 
 import ssl
-from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,9 +15,6 @@ WITNESS_ROLE = "witness"
 # The ALPN name with which a client selects enrolment at a coordinator. Nodes offer none.
 HTTP_PROTOCOL = "http/1.1"
 
-# OpenSSL's reasons at the client and at the server.
-_POSTPONEMENT_REASONS = ("TLSV1_ALERT_ACCESS_DENIED", "CALLBACK_FAILED")
-
 
 class Identity(NamedTuple):
     """The subject's common name, organisational unit, and serial number (the key's fingerprint)."""
@@ -29,13 +25,7 @@ class Identity(NamedTuple):
 
 
 def create_context(
-    ca_file: Path,
-    certificate_file: Path,
-    key_file: Path,
-    *,
-    is_server: bool,
-    postpones_early: bool = False,
-    is_standby: bool = False,
+    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool
 ) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -48,8 +38,6 @@ def create_context(
     if is_server:
         # Sessions are never resumed, so tickets would only cost bytes.
         context.num_tickets = 0
-        if postpones_early or is_standby:
-            context.sni_callback = partial(_postpone_handshake, postpones_early, is_standby)
     try:
         context.load_verify_locations(ca_file)
         context.load_cert_chain(certificate_file, key_file)
@@ -60,27 +48,6 @@ def create_context(
         context.verify_mode = ssl.CERT_OPTIONAL
         context.set_alpn_protocols([HTTP_PROTOCOL])
     return context
-
-
-def format_early_server_name(host: str) -> str:
-    """An upper-case server name marks an early handshake. A proxy still sees the host that was dialled."""
-    return host.upper() if host.upper().isupper() and ":" not in host else COORDINATOR_ROLE.upper()
-
-
-def format_search_server_name(host: str) -> str:
-    """A lower-case server name asks a standby to end the handshake. Other dials send no name."""
-    return format_early_server_name(host).lower()
-
-
-def _postpone_handshake(
-    postpones_early: bool, is_standby: bool, _: object, server_name: str | None, __: object
-) -> int | None:
-    is_postponed = server_name and (postpones_early if server_name.isupper() else is_standby)
-    return ssl.ALERT_DESCRIPTION_ACCESS_DENIED if is_postponed else None
-
-
-def is_postponement(error: BaseException | None) -> bool:
-    return isinstance(error, ssl.SSLError) and any(reason in str(error) for reason in _POSTPONEMENT_REASONS)
 
 
 def parse_peer_identity(certificate: dict[str, Any]) -> Identity:

@@ -83,10 +83,15 @@ class CohortsDecided(_Item, frozen=True):
     changes: Sequence[Split | Move]
 
 
-class ByteLimitsChanged(_Item, frozen=True):
-    standby_count: int
-    experts_per_round: int
-    allows_repair: bool = True
+class CommitDelayed(_Item, frozen=True):
+    """A commit has waited for the byte limiter, and with it the messages that clinics must answer."""
+
+    delay_s: float
+
+
+class TokenLevelChanged(_Item, frozen=True):
+    # Whether the byte limiter has room for repair that can wait.
+    allows_repair: bool
 
 
 class SharedSampleSized(_Item, frozen=True):
@@ -196,7 +201,8 @@ Event = (
     | CohortsDecided
     | RevocationRequested
     | CopiesVerified
-    | ByteLimitsChanged
+    | TokenLevelChanged
+    | CommitDelayed
     | SharedSampleSized
     | SharedWeightsComputed
     | SharedStepEnded

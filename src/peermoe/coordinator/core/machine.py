@@ -100,9 +100,10 @@ class CoordinatorMachine:
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
             case events.CopiesVerified(request, is_intact):
                 self._departures.handle_verification(request, is_intact)
-            case events.ByteLimitsChanged(standby_count, experts_per_round, allows_repair):
+            case events.CommitDelayed(delay_s):
+                self._scheduler.postpone_deadlines(delay_s)
+            case events.TokenLevelChanged(allows_repair):
                 self._repairer.has_allowance = allows_repair
-                self.view.standby_count, self._scheduler.experts_per_round = standby_count, experts_per_round
             case events.SharedSampleSized(size):
                 self._scheduler.shared_sample_size = size
             case events.SharedWeightsComputed():
@@ -239,11 +240,12 @@ class CoordinatorMachine:
             state.joined_sequences[name],
             state.list_head_numbers(name),
             sorted(state.revoked_keys),
-            self.view.get_byte_limits().idle_probe_s,
+            self.view.period_s,
             sorted(state.followed.get(name, ())),
             promotions.describe_approval(state, name),
             max(_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC * clinic_count),
             _ANSWER_DELAY_S_PER_CLINIC * clinic_count,
+            clinic_count,
             has_foreign_state=has_foreign_state,
         )
         context.outbox.send_message(name, welcome)

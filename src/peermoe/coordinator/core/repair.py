@@ -28,7 +28,7 @@ from peermoe.protocol.control import Replicate
 _GRACE_S = 8.0
 # A request is repeated after half the grace period, and the delay doubles up to this many times.
 _MAX_BACKOFF_COUNT = 7
-# Without allowance or progress, later attempts of all background requests share one probe per interval.
+# Without allowance or progress, later attempts of all requests share one probe per interval.
 _PROBE_INTERVAL_S, _FREE_ATTEMPT_COUNT = 60.0, 2
 _MAX_SILENT_HOLDERS = 2
 # While a holder is only silent, a source starts one more copy a second for each such period of the absence.
@@ -100,7 +100,7 @@ class Repairer:
         if self.has_allowance or self._completed_at > sent_at:
             return True
         if self._fleet.now < self._probed_at + _PROBE_INTERVAL_S or any(
-            request.is_background and request.sent_at < sent_at for request in self._requests.values()
+            request.sent_at < sent_at for request in self._requests.values()
         ):
             return False
         self._probed_at = self._fleet.now
@@ -287,7 +287,7 @@ class Repairer:
             # The earlier request may be at the end of its source's queue.
             next_at, backoff_count = -math.inf, 0
         if sources and self._fleet.now >= next_at:
-            if is_background and request_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(sent_at):
+            if request_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(sent_at):
                 # An overdue request would be forgotten, and then count as a first one.
                 self._requests[pins[0]] = request._replace(next_at=self._fleet.now)
                 return None

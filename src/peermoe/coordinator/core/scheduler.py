@@ -1,6 +1,5 @@
 """Opens and closes rounds, and collects the clinics' reports in between."""
 
-import random
 import statistics
 from collections import Counter, deque
 from collections.abc import Sequence
@@ -25,7 +24,7 @@ from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
-from peermoe.protocol.byte_limits import compute_deadline, count_round_experts
+from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
 from peermoe.protocol.reports import RoundResult
 
@@ -66,7 +65,6 @@ class Scheduler:
         self.round: Round | None = None
         self.detail = ""
         self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
-        self.experts_per_round = context.state.genesis.model.experts_per_round
         self.shared_sample_size: int | None = 0
         self.shared_sample: set[str] = set()
         self.unmasking_keys: dict[str, bytes] = {}
@@ -86,8 +84,6 @@ class Scheduler:
         self._delayed_until = self._fleet.now
         self._closing: _Closing | None = None
         self._upload_order = list(range(self._state.genesis.model.expert_count))
-        # Set while the open round is smaller than the model's.
-        self._max_expert_count: int | None = None
         self._next_open_at = self._fleet.now
         # The operator has asked for this round, so it ignores the interval.
         self._requested_round = 0
@@ -380,8 +376,6 @@ class Scheduler:
         self._context.heads.tree.rebuild_tree()
         if len(self._openings) == 1:
             self._context.placement.rebalance_groups()
-        is_shrunk = self.experts_per_round < self._state.genesis.model.experts_per_round
-        self._max_expert_count = self.experts_per_round if is_shrunk else None
         sample_size = (self.shared_sample_size or 0) if record.training else 0
         self.shared_sample, self.unmasking_keys = choose_sample(live, record.round, sample_size)
         for member in self._fleet.members.values():
@@ -391,19 +385,14 @@ class Scheduler:
     def _send_round_open(self, current: Round, clinic: str) -> None:
         self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
-        if order and self._max_expert_count:
-            count = count_round_experts(self._state.genesis.model, self._max_expert_count)
-            order.sort()
-            if count < len(self._fleet.members) * self._max_expert_count:
-                order = random.Random(current.number).sample(order, count)
         # A restarted clinic has forgotten what it trained in this round, and may select other experts.
-        max_count = self._max_expert_count
+        max_count = None
         if (participant := current.participants.get(clinic)) and participant.experts:
             order = [expert for expert in order if current.is_contribution_due(clinic, expert)]
         elif self._is_round_resumed and (unsaved := self._list_unsaved_experts(clinic)):
             order = [expert for expert in order if expert in unsaved]
         elif self._is_round_resumed and (contributed := current.list_contributed_experts(clinic)):
-            max_count = max(self.experts_per_round - len(contributed), 0)
+            max_count = max(self._state.genesis.model.experts_per_round - len(contributed), 0)
             order = [expert for expert in order if max_count and expert not in contributed]
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
         message = RoundOpen(current.number, current.record.training, order, keys, self.deadline_s, max_count)

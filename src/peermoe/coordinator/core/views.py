@@ -1,6 +1,5 @@
 """Everything that code outside the core may read of it."""
 
-import functools
 from collections.abc import Iterable, Set
 from typing import NamedTuple
 
@@ -16,7 +15,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.ledger.state import LedgerState
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.byte_limits import ByteLimits, compute_byte_limits
+from peermoe.protocol.byte_limits import compute_clinic_allowance
 from peermoe.protocol.control import Health, ReleaseContents, SharedHeads
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, LineageView
 from peermoe.transport.endpoint import Peer
@@ -51,15 +50,12 @@ class CoreView:
         self, context: Context, config: RoundConfig, scheduler: Scheduler, replicas: ReplicaIndex
     ) -> None:
         self.state = context.state
-        self.standby_count = 0
         self._context = context
         self._fleet = context.fleet
         self._config = config
         self._scheduler = scheduler
         self._replicas = replicas
-        self._compute_limits = functools.lru_cache(4)(
-            functools.partial(compute_byte_limits, self.state.genesis)
-        )
+        self._clinic_allowance_bytes = compute_clinic_allowance(self.state.genesis)
 
     @property
     def deadline_s(self) -> float:
@@ -91,12 +87,14 @@ class CoreView:
         """Empty once the round no longer waits for the shared parts."""
         return self._scheduler.shared_sample
 
-    def get_byte_limits(self) -> ByteLimits:
-        """Without the ledger's reserve, which `ByteBucket.get_limits` deducts."""
-        clinic_count = max(len(self.state.joined_sequences), self._config.minimum_clinics)
-        return self._compute_limits(
-            clinic_count, self._config.interval_s, self.deadline_s, self.standby_count
-        )
+    @property
+    def clinic_count(self) -> int:
+        """Those that count for the byte allowance."""
+        return max(len(self.state.joined_sequences), self._config.minimum_clinics)
+
+    @property
+    def allowance_bytes(self) -> int:
+        return int(self.clinic_count * self._clinic_allowance_bytes)
 
     def get_progress(self) -> Progress:
         state, scheduler = self.state, self._scheduler

@@ -128,6 +128,8 @@ class TrafficSample(Event):
     later_outside_bytes: int | None = None
     # The outside count of all coordinators, which continues across epochs.
     total_outside_bytes: int | None = None
+    # The time that has one allowance while no round closes.
+    period_s: float | None = None
 
 
 class Delivery(Event):

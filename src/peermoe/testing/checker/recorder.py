@@ -183,6 +183,7 @@ class Recorder:
                 record_count=len(self.ledger.records),
                 full_model_exchange_bytes=status["full_model_exchange_bytes"],
                 metered_bytes=status["server_bytes"],
+                period_s=status["allowance_period_s"],
                 outside_bytes=outside_bytes,
                 later_outside_bytes=later_outside_bytes,
                 total_outside_bytes=total_bytes,

@@ -11,16 +11,23 @@ from pathlib import Path
 from typing import Any, Final
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import ApiConfig, ClinicConfig, CoordinatorConfig, LinkConfig, RoundConfig
 from peermoe.data.links import Link
-from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, COORDINATOR_NAME, load_authority
+from peermoe.enrolment.authority import (
+    AUTHORITY_LIFETIME_DAYS,
+    COORDINATOR_NAME,
+    load_authority,
+    load_certificate,
+    write_certificate,
+)
 from peermoe.enrolment.config_file import write_config
 from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
-from peermoe.protocol.byte_limits import check_aggregation_size, check_model_size, check_reserve_sum
+from peermoe.protocol.byte_limits import check_model_size
 from peermoe.runtime.child import open_prefork_executor
 from peermoe.storage.files import read_file
 from peermoe.testing.cluster import addresses, network
@@ -77,6 +84,7 @@ class _NodeWriter:
                 self._format_peer_address(name) for name in (COORDINATOR_NAME, *self._options.standby_names)
             ],
             round_interval_s=self._options.rounds.interval_s,
+            round_deadline_s=self._options.rounds.deadline_s,
             source_host=None if self._options.emulate_links else self._addresses[clinic.name].host,
             data_directory=clinic.data_directory,
             notes=self._options.note_format,
@@ -129,6 +137,12 @@ class _NodeWriter:
         if self._options.is_local(name):
             if not config.credentials.certificate_file.exists():
                 self._authority.issue_credentials(name, role, config.credentials, AUTHORITY_LIFETIME_DAYS)
+            elif role == CLINIC_ROLE:
+                # All nodes start at once, with no tokens but those that the limiter gives a new certificate.
+                key = load_certificate(config.credentials.certificate_file).public_key()
+                assert isinstance(key, EllipticCurvePublicKey)
+                certificate = self._authority.issue_certificate(name, role, key, AUTHORITY_LIFETIME_DAYS)
+                write_certificate(config.credentials.certificate_file, certificate)
             write_config(config_file, config)
             config.state_directory.mkdir(exist_ok=True)
         return Node(
@@ -193,10 +207,8 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     rounds = msgspec.structs.replace(
         options.rounds, run=secrets.token_hex(4), minimum_clinics=len(options.clinics)
     )
-    check_model_size(genesis, len(options.clinics), rounds)
     if is_new_network:
-        check_reserve_sum(genesis, rounds, options.standby_count, allows_shrinking=True)
-        check_aggregation_size(genesis, rounds, options.standby_count, compute_update_layout(genesis.model))
+        check_model_size(genesis, len(options.clinics), rounds, compute_update_layout(genesis.model))
     stored.settings = settings
     stored.address_blocks = addresses.reserve_blocks(
         len(options.clinics) + 1 + options.standby_count, stored.address_blocks, resources

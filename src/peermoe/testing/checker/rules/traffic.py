@@ -40,13 +40,22 @@ def count_span_bytes(samples: list[TrafficSample]) -> int:
     return sum(count_bytes(group[0], group[-1]) for group in epochs)
 
 
+def _count_allowances(samples: list[TrafficSample]) -> float:
+    """A round that outlasts its period has one allowance for each period."""
+    return max((samples[-1].time_s - samples[0].time_s) / (samples[-1].period_s or math.inf), 1)
+
+
 def check_allowance(samples: list[TrafficSample], report: Report) -> None:
     """Check each round by its own samples, and each span of rounds for the bytes between samples."""
     allowance = ALLOWANCE_FRACTION * max(sample.full_model_exchange_bytes for sample in samples)
     rounds = [list(group) for _, group in groupby(samples, lambda sample: sample.round)]
-    for span in [*rounds, samples]:
+    total_count = samples[-1].round - samples[0].round + _count_allowances(samples)
+    for span, allowance_count in [
+        *((span, _count_allowances(span)) for span in rounds),
+        (samples, total_count),
+    ]:
         first, last = span[0], span[-1]
-        if (byte_count := count_span_bytes(span)) > allowance * (last.round - first.round + 1):
+        if (byte_count := count_span_bytes(span)) > allowance * allowance_count:
             message = f"{byte_count} bytes in rounds {first.round} to {last.round}; {allowance:.0f} a round"
             report.add_violation("P3 allowance_exceeded", message)
     largest = max(map(count_span_bytes, rounds))

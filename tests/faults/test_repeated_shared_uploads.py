@@ -1,7 +1,6 @@
 import pytest
 
 from tests.support.cluster import COORDINATOR, LocalCluster
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 from tests.support.rounds import run_round
 
 CLINIC_COUNT, EXPERT_BYTES, SHARED_BYTES = 5, 256 << 10, 2_400_000
@@ -17,7 +16,6 @@ def create_model(labels):
 
 
 @pytest.mark.long_fault
-@mark_known_bug("Repeated uploads of the shared parts exceed the byte allowance", is_intermittent=True)
 def test_refused_shared_uploads_stay_within_the_allowance(tmp_path):
     (model_file := tmp_path / "large_shared.py").write_text(MODEL_SOURCE)
     # The disk limit is below SHARED_BYTES, so every holder refuses the upload.
@@ -28,5 +26,4 @@ def test_refused_shared_uploads_stay_within_the_allowance(tmp_path):
             run_round(cluster, number)
         rounds = cluster.get_json(COORDINATOR, "/v1/rounds")["rounds"]
     full_exchange_bytes = 2 * CLINIC_COUNT * (64 * EXPERT_BYTES + SHARED_BYTES)
-    with expect_known_bug():
-        assert max(item["server_bytes"] for item in rounds) / full_exchange_bytes < 0.1
+    assert max(item["server_bytes"] for item in rounds) / full_exchange_bytes < 0.1

@@ -1,4 +1,4 @@
-"""Handshakes of a `doctor` that does not wait for the enrolment port's admission have no limit."""
+"""An enrolled client that only completes handshakes has no request whose reply could wait."""
 
 import pytest
 
@@ -6,11 +6,9 @@ from peermoe.cli.node_api import load_node_config
 from peermoe.enrolment.client import connect_coordinator, create_node_context
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import SMALL_MODEL, Deployment
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.long_fault
-@mark_known_bug("Commands that ignore refusals can exceed the byte allowance")
 def test_handshakes_without_admission_stay_within_the_allowance(tmp_path):
     with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=3) as deployment:
         deployment.start_founders(3)
@@ -23,5 +21,4 @@ def test_handshakes_without_admission_stay_within_the_allowance(tmp_path):
             except OSError:
                 break
         final = deployment.send_request(COORDINATOR, "GET", path).parse_json()
-        with expect_known_bug():
-            assert final["server_bytes"] - initial["server_bytes"] < initial["allowance_bytes"]
+        assert final["server_bytes"] - initial["server_bytes"] < initial["allowance_bytes"]

@@ -1,0 +1,58 @@
+# One limiter for the server's bytes
+
+It replaces the mechanism of [byte-allowance.md](byte-allowance.md). The testers were models.
+
+## Problem
+
+Each caller reserved its own bytes: 25 limits, stored reconnection counts, start delays, packet filters, and flags in TLS server
+names. Any path without a reserve broke the promise, and any reserve that ran out locked nodes out until the next round. Twelve known issues had that
+cause.
+
+## Options
+
+The built-in model has 840 kB for each clinic and round, or 233 bytes a second with hourly rounds. A handshake with its greetings and close is
+3,180 bytes (measured on loopback, OpenSSL 3.0). A round of three clinics uses 46% of its allowance in 0.07 s, and one of six 35%.
+
+| Option | Result |
+|---|---|
+| A bucket for each link and direction, with a fixed rate | Rejected by calculation. A shared update of 163 kB would take 47 minutes at a quarter of a clinic's rate. Back-to-back rounds would take a deadline each, instead of 0.07 s. |
+| A bucket for each process, and a grant for each round | Rejected by calculation. A restarted coordinator is empty, and would need minutes for its Welcomes and most of an hour for the rest of an open round. |
+| The same, and the ends pass tokens to each other | Chosen. Whichever end has survived pays. Only clinics gain tokens with time, so the number of standbys does not matter. |
+| A further grant for the first new epoch of each round | Rejected: witnesses that restart from one snapshot would repeat it. |
+| Keep the level in shared memory across restarts | Not built. It needs a file outside the state directory, and does not survive the reboot that it is for. |
+
+The shares follow from two constraints. Three clinics need a grant of about 50% to aggregate the shared parts in each round. A wait under 60 s needs
+a refill of 30%. The buckets get what remains, because their content counts in the worst round too. The grant expires at the close: otherwise a flood between
+two rounds and the next grant would fall between the same two closes.
+
+## Wrong guesses
+
+| Guess | What happened | Fix |
+|---|---|---|
+| A peer gives exactly the requested tokens | With empty buckets, transfers of 43 to 372 bytes cost 272 each, and a recovery timed out for ever | Transfers have at least 1,500 bytes, and timeouts restart while a call waits for tokens |
+| A waiting handshake may take the peer's last tokens | It took those of the recovery that it waited for | It has the priority of bulk data |
+| Buckets ask when they are low, so they stay full | After a round all were at their reserve, and a restarted clinic got no spare tokens for 6 minutes | The rest of the grant is passed to the clinics at the close |
+| A coordinator collects only for itself | The same | It also collects for a clinic's request |
+| A probe may be postponed by any time | A delay under half a tick made the detector loop | One tick is added |
+
+## Costs
+
+| Case | Before | After |
+|---|---|---|
+| Round time p99, back to back, 3 and 6 clinics, one run each on a busy machine | 0.06 to 0.12 s; 0.09 to 0.11 s | 0.07 to 0.12 s; 0.09 to 0.13 s |
+| Server bytes of those rounds | 46% and 35% of the allowance | The same |
+| One clinic restarts with its disk, built-in model, hourly (simulated) | A tenth of its downtime, up to 64 s | 52 s |
+| The same with an empty disk | Up to 3.2 minutes | 52 s |
+| All nodes restart, 3 clinics that hold 400 blobs each, hourly (simulated) | Seconds after a short downtime | 13 minutes, of which the Hello takes 5 |
+
+The last row is the price of storing nothing. A Hello that lists its blobs later would halve it, but the coordinator treats a Hello's list as complete.
+`cluster up` renews the clinics' certificates, so a local cluster does not pay it.
+
+## What the bound does not cover
+
+- A network whose every node restarts from one snapshot opens the same round again, and each opening has a grant.
+- A new certificate yields one more bucket, to handshakes and sessions only. Each coordinator process may lend 2% to commands.
+- Strangers' connections, which no node can prevent.
+- A clinic whose `round_interval_s` is below the coordinator's refills too fast until its Welcome.
+
+The simulation's handshake was 4,400 bytes, counted even if the server was paused. It is now the measured size, and only the ClientHello without an answer.

@@ -1,0 +1,504 @@
+"""Keeps the bytes on the coordinators' connections within the allowance. See docs/protocol.md.
+
+A sender pays tokens for each byte, and waits while it has none. Tokens have two sources: each clinic's bucket
+fills at a fixed rate, and the active coordinator gets a grant for each round. The ends of a connection pass
+tokens to each other, which creates none, and a new process starts without any.
+"""
+
+import asyncio
+import enum
+import math
+import ssl
+from collections import deque
+from collections.abc import Iterator
+from typing import Final, Protocol
+
+from peermoe.transport.frames import HEADER, Kind
+
+# Shares of the allowance: what the clinics' buckets gain in a period, and what they hold; what all
+# coordinators' buckets hold; a round's grant; and what commands may borrow, and gain in a period.
+REFILL_SHARE: Final = 0.3
+_CLINIC_SHARE: Final = 0.11
+_COORDINATOR_SHARE: Final = 0.04
+ROUND_SHARE: Final = 0.52
+_COMMAND_SHARE, _COMMAND_REFILL_SHARE = 0.02, 0.01
+
+# IP-level bytes of both directions: a SYN and a RST; a ClientHello that gets no answer; and a whole
+# connection with its greetings and its close. From OpenSSL 3.5 on, each side adds a post-quantum key share.
+_KEY_SHARE_BYTES: Final = 1200 * (ssl.OPENSSL_VERSION_INFO >= (3, 5))
+SYN_BYTES: Final = 120
+CLIENT_HELLO_BYTES: Final = 900 + _KEY_SHARE_BYTES
+HANDSHAKE_BYTES: Final = 3600 + 2 * _KEY_SHARE_BYTES
+# A TLS record, and the headers of its segment and of the acknowledgement.
+_WRITE_BYTES: Final = 22 + 2 * 52
+PROBE_BYTES: Final = 2 * (HEADER.size + _WRITE_BYTES)
+_ETHERNET_SEGMENT_BYTES: Final = 1448
+
+# A bucket keeps this share of its capacity for reconnections and control frames, up to this much a clinic.
+_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.6, 64 << 10
+# Bulk data leaves this share of a round's grant to the control frames.
+_ROUND_CONTROL_SHARE: Final = 0.1
+# A longer queue of frames, such as a ledger backlog, has the priority of bulk data.
+_MAX_CONTROL_BYTES: Final = 64 << 10
+# A new session repeats only what is still needed, so it replaces a longer queue.
+_MAX_FRAME_COUNT: Final = 4096
+# Smaller fragments and transfers of tokens would be mostly headers.
+_MIN_CHUNK_BYTES: Final = 1500
+# A coordinator's call pays for an answer up to this size, which therefore never waits.
+_MAX_ANSWER_BYTES: Final = 64
+_ANSWER_COST: Final = HEADER.size + _MAX_ANSWER_BYTES + _WRITE_BYTES
+# Probes of a witness's host, which has the most connections, take a third of its refill at this many a probe.
+_IDLE_PROBE_RATIO, _MIN_IDLE_PROBE_S = 6.6, 8.0
+# A new certificate yields one bucket of tokens, on a logarithmic scale of its age between these values.
+_MIN_CERTIFICATE_AGE_S, _MAX_CERTIFICATE_AGE_S = 2.0, 600.0
+URGENT_RANK: Final = -2
+
+
+class Priority(enum.IntEnum):
+    """Each level leaves more tokens in the bucket than the one before it."""
+
+    CONTROL = 0
+    BULK = 1
+    # Refills the peer's bucket.
+    REFILL = 2
+    # Not an answer to a request: the rest of a round's grant, or the cost of an optional message's answer.
+    PAYMENT = 3
+
+
+class Sender(Protocol):
+    def add_frame(self, kind: Kind, body: bytes = b"", frame_id: int = 0, priority: int = 0) -> None: ...
+
+    def count_bulk_bytes(self) -> int: ...
+
+    def resume_writing(self) -> None: ...
+
+
+def compute_refill_rate(clinic_allowance_bytes: float, period_s: float) -> float:
+    return REFILL_SHARE * clinic_allowance_bytes / period_s
+
+
+def compute_idle_probe_s(clinic_allowance_bytes: float, period_s: float) -> float:
+    rate = compute_refill_rate(clinic_allowance_bytes, period_s)
+    return max(_IDLE_PROBE_RATIO * PROBE_BYTES / rate, _MIN_IDLE_PROBE_S)
+
+
+class ByteLimiter:
+    """One process's token bucket. That of a coordinator has no refill rate, and needs `set_fleet_size`."""
+
+    def __init__(
+        self,
+        clinic_allowance_bytes: float,
+        period_s: float,
+        *,
+        is_clinic: bool,
+        certificate_age_s: float = math.inf,
+    ) -> None:
+        self.is_clinic = is_clinic
+        self._clinic_allowance_bytes = clinic_allowance_bytes
+        self._loop = asyncio.get_running_loop()
+        self._level = self._round_level = self._round_capacity = 0.0
+        self._clinic_count, self.capacity = 1, _CLINIC_SHARE * clinic_allowance_bytes
+        self._reserve = min(_RESERVE_SHARE * self.capacity, _MAX_RESERVE_BYTES)
+        self._refilled_at = self._loop.time()
+        self._issued_at = self._refilled_at - certificate_age_s
+        self.period_s = period_s
+        self._accounts: dict[Account, None] = {}
+        # Those whose sender waits for tokens, and those that have no request for a refill at their peer.
+        self._blocked: dict[Account, None] = {}
+        self._refillable: dict[Account, None] = {}
+        # The bytes that each peer has requested.
+        self._requests: dict[Priority, dict[Account, int]] = {priority: {} for priority in Priority}
+        # What commands have used without tokens.
+        self._command_debt, self._repaid_at = 0.0, self._refilled_at
+        self._waiters: dict[asyncio.Future[None], tuple[int, int]] = {}
+        self._timer: asyncio.Handle | None = None
+        self._is_dispatch_due = False
+
+    @property
+    def refill_rate(self) -> float:
+        """Of one clinic, in bytes a second."""
+        return compute_refill_rate(self._clinic_allowance_bytes, self.period_s)
+
+    @property
+    def idle_probe_s(self) -> float:
+        return compute_idle_probe_s(self._clinic_allowance_bytes, self.period_s)
+
+    @property
+    def has_low_clinic(self) -> bool:
+        """Whether a clinic waits for this coordinator to refill its bucket."""
+        return any(account.cost_factor == 1 for account in self._requests[Priority.REFILL])
+
+    @property
+    def is_depleted(self) -> bool:
+        """Whether even control frames may soon have to wait."""
+        return self.count_tokens(Priority.CONTROL) < self._reserve / 4
+
+    def set_period(self, period_s: float) -> None:
+        """Call once a coordinator has stated it. That also ends the tokens of a new certificate."""
+        self._refill_tokens()
+        self.period_s, self._issued_at = period_s, -math.inf
+        self._schedule_dispatch()
+
+    def set_fleet_size(self, clinic_count: int, coordinator_count: int) -> None:
+        self._clinic_count = clinic_count
+        self.capacity = _COORDINATOR_SHARE * clinic_count * self._clinic_allowance_bytes / coordinator_count
+        self._reserve = min(_RESERVE_SHARE * self.capacity, clinic_count * _MAX_RESERVE_BYTES)
+
+    def open_round(self) -> None:
+        """Call only after the opening is committed, so that no restart can repeat the grant."""
+        self.close_round()
+        self._round_capacity = ROUND_SHARE * self._clinic_count * self._clinic_allowance_bytes
+        self._round_level = self._round_capacity
+
+    def open_first_epoch(self) -> None:
+        """A new network's time before its first round has an allowance of its own."""
+        self.open_round()
+        self._level = self.capacity
+
+    def close_round(self) -> None:
+        """The rest of the grant fills the buckets. What they cannot hold expires."""
+        self._level += self._round_level
+        self._round_level = self._round_capacity = 0.0
+        self._serve_requests(Priority.REFILL, 0)
+        # A bucket that refills within seconds is not worth a frame.
+        is_refill_slow = 10 * self.refill_rate < _MAX_RESERVE_BYTES
+        accounts = (
+            [account for account in self._accounts if account.cost_factor == 1] if is_refill_slow else []
+        )
+        byte_count = int((self._level - self.capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
+        for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
+            account.send_tokens(Priority.PAYMENT, byte_count)
+        self._level = min(self._level, self.capacity)
+        self._schedule_dispatch()
+
+    def count_tokens(self, priority: Priority) -> float:
+        """Return what traffic of `priority` may spend now. The result may be negative."""
+        self._refill_tokens()
+        if priority == Priority.CONTROL:
+            return self._level + self._round_level
+        if priority == Priority.BULK:
+            round_bytes = max(self._round_level - _ROUND_CONTROL_SHARE * self._round_capacity, 0)
+            return round_bytes + max(self._level - self._reserve / 2, min(self._level, 0))
+        return self._level - self._reserve
+
+    def count_spare_tokens(self) -> float:
+        """Return what optional work may spend now. It never uses a round's grant."""
+        self._refill_tokens()
+        return self._level - self._reserve / 2
+
+    def take_spare_tokens(self, byte_count: int) -> bool:
+        """Return whether optional work of about `byte_count` may start. It then replaces what it will use
+        of the round's grant."""
+        if has_tokens := self.count_spare_tokens() > 0:
+            self._level -= (moved_bytes := min(byte_count, self._level))
+            self._add_payment(moved_bytes)
+        return has_tokens
+
+    async def wait_for_tokens(self, byte_count: int, rank: int = 0) -> None:
+        """Return once the bucket has `byte_count`, without taking them.
+
+        A lower `rank` goes first. With `URGENT_RANK`, the peers are asked for their last tokens.
+        """
+        while self.count_tokens(Priority.CONTROL) < byte_count:
+            self._waiters[waiter := self._loop.create_future()] = rank, byte_count
+            self._schedule_dispatch()
+            try:
+                await waiter
+            finally:
+                del self._waiters[waiter]
+
+    def charge_bytes(self, byte_count: float) -> None:
+        """A negative `byte_count` is a refund."""
+        round_bytes = max(min(byte_count, self._round_level), 0)
+        self._round_level -= round_bytes
+        self._level -= byte_count - round_bytes
+        if byte_count < 0 or (self._refillable and self._needs_refill()):
+            self._schedule_dispatch()
+
+    def charge_command(self, byte_count: int) -> None:
+        """Count the bytes of an enrolled client without a bucket, such as `doctor` or `invite`."""
+        self._repay_commands()
+        self._command_debt += byte_count
+        self._repay_commands()
+
+    async def wait_for_command(self, *, is_urgent: bool) -> None:
+        """Return once spare tokens have repaid enough of the earlier commands. Urgent ones need less."""
+        max_debt = _COMMAND_SHARE * self._clinic_count * self._clinic_allowance_bytes
+        while self._repay_commands() > max_debt * (1 if is_urgent else 0.5):
+            await asyncio.sleep(max(_WRITE_BYTES / self.refill_rate, 0.02))
+
+    def _repay_commands(self) -> float:
+        elapsed_s, self._repaid_at = self._loop.time() - self._repaid_at, self._loop.time()
+        # Without this rate, a coordinator that has no clinics would never serve another command.
+        rate = _COMMAND_REFILL_SHARE * self._clinic_count * self._clinic_allowance_bytes / self.period_s
+        debt = max(self._command_debt - elapsed_s * rate, 0)
+        if (byte_count := min(debt, self.count_spare_tokens())) > 0:
+            self._level, debt = self._level - byte_count, debt - byte_count
+            self._schedule_dispatch()
+        self._command_debt = debt
+        return debt
+
+    def _needs_refill(self) -> bool:
+        """The gap below the reserve keeps two buckets from passing the same tokens back and forth.
+
+        A coordinator also collects for the clinics that have asked it.
+        """
+        return self._level < 0.75 * self._reserve or (not self.is_clinic and self.has_low_clinic)
+
+    def _add_payment(self, byte_count: float) -> None:
+        round_bytes = min(byte_count, self._round_capacity - self._round_level)
+        self._round_level += round_bytes
+        self._add_tokens(byte_count - round_bytes)
+
+    def _add_tokens(self, byte_count: float, queued_bytes: int = 0) -> None:
+        self._level = max(self._level, min(self._level + byte_count, self.capacity + queued_bytes))
+        self._schedule_dispatch()
+
+    def _refill_tokens(self) -> None:
+        if not self.is_clinic:
+            return
+        now, previous = self._loop.time(), self._refilled_at
+        byte_count, self._refilled_at = (now - previous) * self.refill_rate, now
+        if previous - self._issued_at < _MAX_CERTIFICATE_AGE_S:
+            byte_count += self._count_certificate_tokens(now) - self._count_certificate_tokens(previous)
+        self._level = max(self._level, min(self._level + byte_count, self.capacity))
+
+    def _count_certificate_tokens(self, now: float) -> float:
+        """They depend only on the time, so all processes of a restart loop share them."""
+        age_s = min(max(now - self._issued_at, 0), _MAX_CERTIFICATE_AGE_S)
+        scale = math.log1p(_MAX_CERTIFICATE_AGE_S / _MIN_CERTIFICATE_AGE_S)
+        return self.capacity * math.log1p(age_s / _MIN_CERTIFICATE_AGE_S) / scale
+
+    def _schedule_dispatch(self) -> None:
+        if not self._is_dispatch_due:
+            self._is_dispatch_due = True
+            self._loop.call_soon(self._dispatch_tokens)
+
+    def _dispatch_tokens(self) -> None:
+        """Serve this node's senders, then its peers' requests, and then request what is still missing."""
+        self._is_dispatch_due = False
+        used_bytes = self._resume_senders(Priority.CONTROL, 0)
+        urgent_bytes = max(
+            (count for rank, count in self._waiters.values() if rank == URGENT_RANK), default=0
+        )
+        self._serve_requests(Priority.CONTROL, used_bytes + urgent_bytes)
+        for waiter, (rank, byte_count) in sorted(self._waiters.items(), key=lambda item: item[1]):
+            if self.count_tokens(Priority.CONTROL) - used_bytes < byte_count:
+                for account in self._accounts:
+                    account.request_tokens(
+                        Priority.CONTROL if rank == URGENT_RANK else Priority.BULK, byte_count
+                    )
+            elif not waiter.done():
+                waiter.set_result(None)
+            used_bytes += byte_count * (rank != URGENT_RANK)
+        used_bytes = self._resume_senders(Priority.BULK, used_bytes)
+        self._serve_requests(Priority.BULK, used_bytes)
+        self._serve_requests(Priority.REFILL, used_bytes)
+        for account in list(self._refillable) if self._needs_refill() else ():
+            account.request_tokens(Priority.REFILL, (self.capacity - self._level) / len(self._accounts))
+        if self._timer:
+            self._timer.cancel()
+        if self.is_clinic and (self._blocked or self._waiters or any(self._requests.values())):
+            self._timer = self._loop.call_later(self._compute_poll_s(), self._schedule_dispatch)
+
+    def _compute_poll_s(self) -> float:
+        is_urgent = self._blocked or self._waiters or self._requests[Priority.CONTROL]
+        poll_s = max((_WRITE_BYTES if is_urgent else _MIN_CHUNK_BYTES) / self.refill_rate, 0.02)
+        age_s = self._loop.time() - self._issued_at
+        return min(poll_s, max(age_s / 50, 0.02)) if age_s < _MAX_CERTIFICATE_AGE_S else poll_s
+
+    def _resume_senders(self, priority: Priority, used_bytes: float) -> float:
+        """Return `used_bytes`, plus what the resumed senders are about to spend."""
+        for account in [account for account in self._blocked if account.priority == priority]:
+            available_bytes, byte_count = self.count_tokens(priority) - used_bytes, account.estimate_cost()
+            if available_bytes >= min(byte_count, account.cost_factor * _MIN_CHUNK_BYTES):
+                del self._blocked[account]
+                account.sender.resume_writing()
+                used_bytes += min(byte_count, available_bytes)
+            else:
+                # After bulk data, the bucket has its reserve again.
+                reserve_bytes = (priority == Priority.BULK) * self.is_clinic * self._reserve / 2
+                account.request_tokens(priority, byte_count - available_bytes + reserve_bytes)
+        return used_bytes
+
+    def _serve_requests(self, priority: Priority, kept_bytes: float) -> None:
+        requests = self._requests[priority]
+        while requests:
+            account, byte_count = next(iter(requests.items()))
+            available_bytes = self.count_tokens(priority) - kept_bytes
+            min_bytes = self._count_min_refill_bytes() if priority == Priority.REFILL else _MIN_CHUNK_BYTES
+            if available_bytes < min_bytes + _WRITE_BYTES:
+                return
+            del requests[account]
+            # The further chunk saves the next small frames a request.
+            byte_count = int(min(byte_count + _MIN_CHUNK_BYTES, available_bytes - _WRITE_BYTES))
+            if priority == Priority.REFILL:
+                self._level -= byte_count
+            else:
+                self.charge_bytes(byte_count)
+            account.send_tokens(priority, byte_count)
+
+    def _count_min_refill_bytes(self) -> float:
+        return max(self._reserve / self._clinic_count / 8, _MIN_CHUNK_BYTES)
+
+
+class Account:
+    """One connection's use of a `ByteLimiter`. It holds the frames that wait for tokens."""
+
+    def __init__(self, limiter: ByteLimiter, sender: Sender, segment_bytes: int, cost_factor: int) -> None:
+        """`cost_factor` is the number of coordinators at whose address the connection's bytes count."""
+        self.sender = sender
+        self._limiter = limiter
+        self._segment_bytes = segment_bytes or _ETHERNET_SEGMENT_BYTES
+        self.cost_factor = cost_factor
+        self._frames: deque[tuple[Kind, bytes | memoryview, int, int]] = deque()
+        self._queued_bytes = self._retransmitted_bytes = 0
+        # The part of the next write that is paid already. The dialer has paid for the greetings.
+        self._prepaid_bytes = math.inf
+        self._requested: set[Priority] = set()
+        self._probed_at = limiter._loop.time()
+        self._is_open = False
+
+    @property
+    def priority(self) -> Priority:
+        return Priority.CONTROL if 0 < self._queued_bytes <= _MAX_CONTROL_BYTES else Priority.BULK
+
+    @property
+    def is_throttled(self) -> bool:
+        """Whether either end waits for tokens."""
+        requests = self._limiter._requests
+        return any(
+            self in accounts
+            for accounts in (self._limiter._blocked, requests[Priority.CONTROL], requests[Priority.BULK])
+        )
+
+    def open(self) -> None:
+        """Call after the greetings."""
+        self._is_open = True
+        self._limiter._accounts[self] = self._limiter._refillable[self] = None
+        self._limiter._schedule_dispatch()
+
+    def close(self) -> None:
+        limiter, self._is_open = self._limiter, False
+        for accounts in (limiter._accounts, limiter._blocked, limiter._refillable):
+            accounts.pop(self, None)
+        for requests in limiter._requests.values():
+            requests.pop(self, None)
+        self._frames.clear()
+        self._queued_bytes = 0
+
+    def queue_frame(self, kind: Kind, body: bytes, frame_id: int, priority: int) -> bool:
+        """Return False if the queue is too long."""
+        self._frames.append((kind, body, frame_id, priority))
+        self._queued_bytes += HEADER.size + len(body)
+        return len(self._frames) <= _MAX_FRAME_COUNT or self not in self._limiter._blocked
+
+    def take_frames(self) -> Iterator[bytes | memoryview]:
+        """Yield the parts of the frames that the bucket covers. The last one may be a fragment."""
+        max_bytes = self._count_writable_bytes(self.priority) if self._frames else 0
+        while self._frames:
+            kind, body, frame_id, priority = self._frames[0]
+            is_prepaid = kind == Kind.RESPONSE and self._limiter.is_clinic and len(body) <= _MAX_ANSWER_BYTES
+            if is_prepaid:
+                self._prepaid_bytes += _ANSWER_COST
+                max_bytes += HEADER.size + len(body)
+            elif HEADER.size + len(body) > max_bytes:
+                if (length := max_bytes - HEADER.size) >= _MIN_CHUNK_BYTES / 2:
+                    self._frames[0] = kind, memoryview(body)[length:], frame_id, priority
+                    self._queued_bytes -= length
+                    yield from (HEADER.pack(length, Kind.FRAGMENT, 0, 0), memoryview(body)[:length])
+                self._block_sender()
+                return
+            self._frames.popleft()
+            self._queued_bytes -= HEADER.size + len(body)
+            max_bytes -= HEADER.size + len(body)
+            if kind == Kind.REQUEST and not self._limiter.is_clinic:
+                self._prepaid_bytes -= _ANSWER_COST
+                max_bytes -= _ANSWER_COST
+            yield from (HEADER.pack(len(body), kind, priority, frame_id), body)
+
+    def limit_bulk_bytes(self, max_bytes: int, written_bytes: int) -> int:
+        """Return how much bulk data may follow `written_bytes`. After 0, the sender waits to be resumed."""
+        byte_count = 0 if self._frames else self._count_writable_bytes(Priority.BULK) - written_bytes
+        if byte_count < min(_MIN_CHUNK_BYTES / 2, self.sender.count_bulk_bytes()):
+            self._block_sender()
+            return 0
+        return min(byte_count, max_bytes)
+
+    def charge_write(self, byte_count: int) -> None:
+        cost, self._prepaid_bytes = max(self._estimate_bytes(byte_count) - self._prepaid_bytes, 0), 0
+        self._limiter.charge_bytes(cost)
+
+    def charge_retransmissions(self, total_bytes: int) -> None:
+        """`total_bytes` is the kernel's count, without the headers, which may be as large."""
+        self._limiter.charge_bytes(2 * self.cost_factor * max(total_bytes - self._retransmitted_bytes, 0))
+        self._retransmitted_bytes = total_bytes
+
+    def charge_probe(self) -> None:
+        """A probe pays for its answer, so an empty bucket never makes a node look stalled."""
+        self._probed_at = self._limiter._loop.time()
+        self._limiter.charge_bytes(self.cost_factor * PROBE_BYTES / 2)
+        if (byte_count := self._limiter.count_tokens(Priority.CONTROL)) < 0:
+            self.request_tokens(Priority.CONTROL, -byte_count)
+
+    def refund_answer(self) -> None:
+        self._prepaid_bytes += self.cost_factor * PROBE_BYTES / 2
+
+    def compute_probe_delay(self) -> float:
+        """While tokens are short, probes continue at the idle rate, before all other frames."""
+        limiter = self._limiter
+        if limiter.count_tokens(Priority.BULK) > 0 and not self.is_throttled:
+            return 0.0
+        return max(self._probed_at + limiter.idle_probe_s - limiter._loop.time(), 0.0)
+
+    def pay_peer(self, byte_count: int) -> bool:
+        """Return whether an optional message may be sent, for which the peer spends about `byte_count`."""
+        if has_tokens := self._limiter.count_spare_tokens() > 0:
+            self._limiter.charge_bytes(byte_count := int(min(byte_count, self._limiter._level)))
+            self.sender.add_frame(Kind.TOKENS, b"", byte_count, Priority.PAYMENT)
+        return has_tokens
+
+    def estimate_cost(self) -> int:
+        """Return the tokens with which all that waits can be written, whatever the rounding."""
+        return self._estimate_bytes((self._queued_bytes or self.sender.count_bulk_bytes()) + HEADER.size)
+
+    def request_tokens(self, priority: Priority, byte_count: float) -> None:
+        if self._is_open and priority not in self._requested:
+            self._requested.add(priority)
+            if priority == Priority.REFILL:
+                del self._limiter._refillable[self]
+            self.sender.add_frame(Kind.TOKEN_REQUEST, b"", min(max(int(byte_count), 1), 1 << 31), priority)
+
+    def send_tokens(self, priority: Priority, byte_count: int) -> None:
+        self.sender.add_frame(Kind.TOKENS, b"", byte_count, priority)
+
+    def handle_frame(self, kind: int, priority_value: int, byte_count: int) -> None:
+        limiter, priority = self._limiter, Priority(min(priority_value, Priority.PAYMENT))
+        limiter._refill_tokens()
+        if kind == Kind.TOKEN_REQUEST:
+            limiter._requests[min(priority, Priority.REFILL)][self] = byte_count
+            limiter._schedule_dispatch()
+        elif priority == Priority.PAYMENT:
+            limiter._add_payment(byte_count)
+        else:
+            self._requested.discard(priority)
+            if priority == Priority.REFILL:
+                limiter._refillable[self] = None
+            elif self in limiter._blocked and self is not next(iter(limiter._blocked)):
+                # The peer has paid for this connection's frames, so they go first.
+                limiter._blocked = {self: None} | limiter._blocked
+            limiter._add_tokens(byte_count, (self in limiter._blocked) * self.estimate_cost())
+
+    def _block_sender(self) -> None:
+        if self._is_open:
+            self._limiter._blocked[self] = None
+            self._limiter._schedule_dispatch()
+
+    def _estimate_bytes(self, byte_count: int) -> int:
+        """Each further segment has its headers, and every second one an acknowledgement."""
+        header_bytes = byte_count * (78 / self._segment_bytes + 22 / 16384)
+        return self.cost_factor * (byte_count + _WRITE_BYTES + int(header_bytes))
+
+    def _count_writable_bytes(self, priority: Priority) -> int:
+        byte_count = self._limiter.count_tokens(priority) / self.cost_factor - _WRITE_BYTES
+        return int(byte_count / (1 + 78 / self._segment_bytes + 22 / 16384))
