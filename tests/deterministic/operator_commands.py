@@ -124,7 +124,7 @@ class OperatorCommands:
         if node.name in self._enrolling_names or node.name not in oracle.revoked:
             return
         self._enrolling_names.add(node.name)
-        suffix = f".{len(oracle.records)}"
+        suffix = f".{node.name}.{len(oracle.records)}"
         record = records.NodeEnrolled(
             name=node.name, role="clinic", key=f"key-{node.name}{suffix}", invitation=suffix
         )

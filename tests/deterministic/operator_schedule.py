@@ -31,7 +31,6 @@ FAULT_NAMES = (
     "partition_nodes",
     "isolate_coordinator",
     "submit_contribution",
-    "step_clocks",
 )
 # A seed draws whole groups, because one command of a group prepares the next.
 COMMAND_GROUPS = (
@@ -64,6 +63,7 @@ class Settings:
         self.personalised_share = choose((0.0, 0.5, 1.0))
         # When the last clinic without a witness first runs.
         self.late_start_s = choose((0.0, generator.uniform(5, 25)))
+        self.clock_step_share = choose((0.0, 0.05, 0.3))
         self.fault_names = generator.sample(FAULT_NAMES, generator.randint(2, 5))
         groups = generator.sample(COMMAND_GROUPS, generator.randint(1, 4))
         self.command_names = [name for group in groups for name in group]
@@ -177,12 +177,10 @@ class OperatorSchedule(SystemSchedule):
 
     def isolate_coordinator(self):
         """For longer than a token's lease. It keeps answering its own machine's clients."""
-        if (
-            not (self.settings.has_standby and (node := failover.find_active(self)))
-            or self.world.blocked_until
-        ):
+        node = failover.find_active(self)
+        if not (self.settings.has_standby and node) or self.oracle.counts["isolate_coordinator"]:
             return None
-        healed_at = self.world.now + self.random.choice((5, 45))
+        healed_at = self.world.now + self.random.choice((5, 60, 60))
         for name in (*self.clinics, *COORDINATOR_NAMES):
             self.world.blocked_until[name, node.name] = self.world.blocked_until[node.name, name] = healed_at
         return f"{node.name} until {healed_at:.2f} s"
@@ -190,7 +188,6 @@ class OperatorSchedule(SystemSchedule):
     def step_clocks(self):
         self._step_times.append(self.world.now)
         self.world.wall_clock_offset += DAY_S
-        return f"to day {len(self._step_times)}"
 
     def restart_enrolled_clinic(self, node):
         images = node.stop_process()
@@ -268,6 +265,8 @@ class OperatorSchedule(SystemSchedule):
             self.advance_time(generator.expovariate(1 / settings.mean_gap_s))
             if generator.random() < (0.5 if settings.interval_s == HOUR_S else 0.05):
                 self._run_action("open_round")
+            if generator.random() < settings.clock_step_share:
+                self.step_clocks()
             self.wait_for_step(generator.choice(STEP_NAMES))
             node = generator.choice(self.list_nodes())
             node.old_images.append(node.copy_disk())
