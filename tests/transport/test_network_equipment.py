@@ -42,7 +42,9 @@ def test_unprivileged_cluster_trains_through_one_port_of_a_load_balancer(tmp_pat
             config_file.read_text().replace(f'  "{deployment.coordinator_host}:', '  "localhost:')
         )
         assert config_file.read_text().count('"localhost:') == 2
-        dropped_records = cleanup.enter_context(run_tcp_proxy(("127.0.0.1", port), backend_address))
+        dropped_records = cleanup.enter_context(
+            run_tcp_proxy(("127.0.0.1", port), backend_address, "localhost")
+        )
         deployment.start_founders(3)
         # Health checks and scanners have the clinics' source address, which is the balancer's.
         for payload in 100 * STRANGER_PAYLOADS:

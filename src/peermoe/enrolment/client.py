@@ -55,7 +55,7 @@ def connect_coordinator(
     connection = http.client.HTTPSConnection(*split_address(address), context=context)
     try:
         with connect_blocking_socket(address, source_host, OPERATION_TIMEOUT_S / 2) as plain:
-            connection.sock = context.wrap_socket(plain)
+            connection.sock = context.wrap_socket(plain, server_hostname=connection.host)
         certificate: Any = connection.sock.getpeercert()
     except ssl.SSLCertVerificationError as error:
         raise ConnectionError(
