@@ -6,9 +6,8 @@ from tests.deterministic.journalled_bugs import JOURNALLED_BUGS
 from tests.deterministic.test_schedules import run_schedules
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_operator_schedule_keeps_the_promises(seed):
-    (result,) = run_schedules(f"--operator 1 --first-seed {seed}")
+def test_first_operator_schedules_keep_the_promises():
+    (result,) = run_schedules("--operator 3")
     assert not result["failures"], next(iter(result["failures"].values()))
     assert result["counts"]["status_200"] > 0
     assert result["counts"]["latest_predictions"] > 0
