@@ -28,8 +28,10 @@ come. After several fixes, notes that vanished before any round had read them st
 
 The median norm in round 1 was 1.41 with the built-in and the neural model, and 1.37 with the PyTorch example (six clinics, one run each).
 
-**Cost.** Until the first merge, a model with much smaller updates admits API deltas up to norm 2. A network whose only trainers have too few notes
-keeps that bound until they set `train = false`.
+**Cost.** Until the first merge, a model with much smaller updates admits API deltas up to norm 2.
+
+**Wrong guess.** At first every clinic with notes counted as a trainer. A test network whose model selects no expert then had its API deltas clipped for good.
+A clinic's own report of an empty selection now ends the bound. A mistake there costs a clip, and never a wait.
 
 ## Whose median it is
 

@@ -37,7 +37,7 @@ def get_merged_norm(driver):
 @pytest.mark.parametrize("has_takeover", [False, True])
 @pytest.mark.parametrize("note_counts", [(1000,), (3,), (3, 0), (1000, 0)])
 def test_api_delta_is_clipped_whatever_the_trainer_does(example_counts, has_takeover, note_counts):
-    """Without `example_counts` the trainer is absent. Otherwise it saves nothing."""
+    """Without `example_counts` the trainer is absent. With empty ones its selection has failed."""
     driver = Driver()
     for note_count in note_counts:
         report_notes(driver, note_count)
@@ -47,7 +47,7 @@ def test_api_delta_is_clipped_whatever_the_trainer_does(example_counts, has_take
     if example_counts is None:
         driver.set_liveness("a", False)
     else:
-        driver.send_messages("a", control.Intent(1, example_counts, [], {0: 10}))
+        driver.send_messages("a", control.Intent(1, example_counts, [], example_counts or None))
     send_empty_intents(driver, "bcd")
     assert get_merged_norm(driver) == pytest.approx(1)
     assert len(driver.list_records(TrainersChanged)) == 1
@@ -63,15 +63,19 @@ def test_api_delta_is_clipped_if_the_trainer_fails_before_its_welcome():
     assert get_merged_norm(driver) == pytest.approx(1)
 
 
-@pytest.mark.parametrize("is_revoked", [False, True])
-def test_trainers_bound_ends_with_the_last_trainer(is_revoked):
+@pytest.mark.parametrize("cause", ["revocation", "training_off", "too_few_notes", "no_routes"])
+def test_trainers_bound_ends_with_the_last_trainer(cause):
     driver = Driver()
     report_notes(driver, 10)
-    if is_revoked:
+    if cause == "revocation":
         driver.set_liveness("a", False)
         driver.view.state.apply_record(NodeRevoked(name="a", role="clinic", keys=("key-a",), reason="test"))
-    else:
+    elif cause == "training_off":
         report_notes(driver, 10, is_training=False)
+    else:
+        counts, usage = ({}, {0: 10}) if cause == "too_few_notes" else ({0: 1}, {})
+        driver.send_messages("a", control.Intent(1, counts, [], usage))
+        report_notes(driver, 10)
     save_api_delta(driver, 1)
-    send_empty_intents(driver, "bcd" if is_revoked else CLINICS)
+    send_empty_intents(driver, "bcd" if cause == "revocation" else CLINICS)
     assert get_merged_norm(driver) == 300

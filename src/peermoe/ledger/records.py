@@ -136,7 +136,7 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
 
 
 class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"):
-    # clinic -> None if it has turned training off
+    # clinic -> whether its notes may select an expert, or None if it has turned training off
     trainers: dict[str, bool | None]
     # Only release 0.2 wrote the other fields. These are removed clinics that still had training on.
     without_notes: tuple[str, ...] = ()

@@ -100,7 +100,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     joined_sequences: dict[str, int] = {}
     # clinic that awaits its revocation -> whether that keeps its contributions
     excluded_clinics: dict[str, bool] = {}
-    # Clinics that have had training notes, and still have training on. The values are unused.
+    # clinic with training on that has had notes -> False if those last used or selected no expert
     trainers: dict[str, bool] = {}
     # Further trainers, whose notes went missing under release 0.2.
     trainers_without_notes: set[str] = set()
@@ -233,7 +233,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.lineages[lineage].norm_history,
             merge_rule.summarise_histories(chain.norm_history for chain in self.lineages.values()),
             sum(map(math.prod, self.genesis.model.expert_shapes.values())),
-            bool(self.trainers or self.trainers_without_notes),
+            any(self.trainers.values()) or bool(self.trainers_without_notes),
         )
 
     def find_pending(self, clinic: str, expert: int, base_version: int) -> Pending | None:

@@ -225,7 +225,7 @@ class CoordinatorMachine:
         )
         if is_new_process:
             context.outbox.append_record(ClinicJoined(clinic=name, key=key))
-        if hello.has_training_notes:
+        if hello.has_training_notes and name not in self._state.trainers:
             self._record_trainer(name, True)
         context.outbox.require_commit()
         connections.announce_address(context, name, hello.address)
@@ -255,12 +255,12 @@ class CoordinatorMachine:
         context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
         self._scheduler.send_round_state(member)
 
-    def _record_trainer(self, name: str, is_trainer: bool) -> None:
-        """A clinic is a trainer from its first training notes until it turns training off."""
+    def _record_trainer(self, name: str, has_work: bool | None) -> None:
+        """Set the clinic's entry in `LedgerState.trainers`, or remove it."""
         state = self._state
-        was_trainer = name in state.trainers or name in state.trainers_without_notes
-        if is_trainer != was_trainer and name in state.joined_sequences:
-            self._context.outbox.append_record(TrainersChanged(trainers={name: is_trainer or None}))
+        recorded = state.trainers.get(name, name in state.trainers_without_notes or None)
+        if has_work != recorded and name in state.joined_sequences:
+            self._context.outbox.append_record(TrainersChanged(trainers={name: has_work}))
 
     def _disconnect_clinic(self, name: str) -> None:
         if member := self._fleet.members.get(name):
@@ -362,8 +362,8 @@ class CoordinatorMachine:
                 connections.record_unreachable_peers(self._context, name, message.names)
             case control.Health():
                 member.health = message
-                if message.note_count or not message.is_training:
-                    self._record_trainer(name, message.is_training)
+                if not message.is_training or (message.note_count and name not in self._state.trainers):
+                    self._record_trainer(name, message.is_training or None)
             case control.AdoptPromotion():
                 promotions.adopt_promotion(self._context, name, message)
             case control.ApprovedServed():
@@ -461,6 +461,10 @@ class CoordinatorMachine:
         if intent.usage is not None:
             member.usage = intent.usage
         self._context.selections.add_intent(member, intent)
+        has_notes = member.health and member.health.is_training and member.health.note_count
+        # A selection that has failed has neither counts nor usage.
+        if has_notes and (intent.example_counts or intent.usage is not None):
+            self._record_trainer(member.name, bool(intent.example_counts and member.usage))
         current = self._scheduler.round
         if current is None or current.number != intent.round:
             return
