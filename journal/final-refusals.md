@@ -7,13 +7,14 @@ Testers (models) found three faults in the path of an API delta. Each came from 
 **Problem.** A clinic compared a request's age with the refusal's, from TCP timestamps, handshake times and a 0.5 s delay. A proxy defeats all of
 them, so a delta could be saved after its 409, and then count twice once its client had rebased it.
 
-**Decision.** Only a request that names the refusal in `after_refusal` overrides it. The clocks are gone. A request without the parameter gets 409, with a new record.
+**Decision.** An absent `after_refusal` means 0, so only a request that names the refusal overrides it. The clocks are gone.
 
-**First attempt.** An absent parameter meant 0, so such a request got 428. An independent checker's client, which tries another clinic after a 409, then
-dropped its delta in 414 of 3,383 refusals: it knew no 428. After a 409 it goes on, and submits the delta on a later base.
+**Cost.** A client without the parameter that submits a *refused* delta again, on the same base, gets 428 instead of 201, and must follow `Location`.
+[No rule can serve that client safely](bug-delayed-request-saved-after-refusal.md#why-no-rule-at-the-clinic-closes-the-open-part). Its first requests,
+retries after 503, repeats of a saved delta and rebased deltas are answered as before.
 
-**Cost.** Without the parameter, a refused delta cannot be saved on the same base at another clinic, and its 409 says `conflicting_contribution` although that clinic's identity is unused.
-[No rule can save it safely](bug-delayed-request-saved-after-refusal.md#why-no-rule-at-the-clinic-closes-the-open-part).
+**Built and undone: a recorded 409 instead of that 428.** An independent checker's client, which tries another clinic after a 409 and knows no 428, dropped its delta in 414 of
+3,383 refusals. With a 409 it went on to a later base, and ten fault scenarios had no violation. But `conflicting_contribution` was then false at a clinic whose identity is unused.
 
 ## Whether trainers will ever merge
 

@@ -53,10 +53,8 @@ CONVERGENCE_TIMEOUT_S = 120.0
 
 
 async def _follow_refusal(author, declaration, data):
-    """The clients of even experts send no `after_refusal`."""
-    after_refusal = 0 if declaration.expert % 2 else None
     try:
-        await author.request_save(declaration, data, after_refusal)
+        await author.request_save(declaration, data)
     except RecordedRefusalError as error:
         await author.request_save(declaration, data, error.sequence)
 

@@ -64,12 +64,12 @@ def send_proxied_request(cluster, tracer, path):
     return send_raw_request(cluster, tracer.clinic, head.encode() + body)
 
 
-@pytest.mark.parametrize("after_refusal", [0, 10**9])
+@pytest.mark.parametrize("after_refusal", [None, 0, 10**9])
 def test_refused_delta_is_saved_only_by_a_request_that_names_the_latest_refusal(cluster, after_refusal):
     (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
     cluster.save_contribution(second, expert)
     tracer = cluster.create_tracer(first, expert)
-    path = f"{tracer.path}&after_refusal={after_refusal}"
+    path = tracer.path if after_refusal is None else f"{tracer.path}&after_refusal={after_refusal}"
     # The second refusal ends the request that follows the first.
     for _ in range(2):
         assert cluster.submit_tracer(replace(tracer, clinic=second)).status == 409
@@ -79,18 +79,4 @@ def test_refused_delta_is_saved_only_by_a_request_that_names_the_latest_refusal(
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     assert send_proxied_request(cluster, tracer, path)[0] == 201
     assert cluster.save_tracer(tracer) == 200
-    check_promises(cluster, expert)
-
-
-def test_request_without_the_parameter_gets_a_final_409_after_a_refusal(cluster):
-    (first, second), expert = cluster.outbound_names, cluster.allocate_expert()
-    cluster.save_contribution(second, expert)
-    tracer = cluster.create_tracer(first, expert)
-    assert cluster.submit_tracer(replace(tracer, clinic=second)).status == 409
-    _, location = send_proxied_request(cluster, tracer, f"{tracer.path}&after_refusal=0")
-    response = cluster.submit_tracer(tracer)
-    assert (response.status, response.parse_json()["error"]) == (409, "conflicting_contribution")
-    # That 409 has also ended a delayed request which names the first refusal.
-    assert send_proxied_request(cluster, tracer, urljoin(tracer.path, location))[0] == 428
-    assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
     check_promises(cluster, expert)

@@ -38,9 +38,9 @@ def test_refusal_ends_the_attempts_of_another_clinic(cluster):
     cluster.restart_nodes(first)
     cluster.wait_for_json(first, "/v1/status", lambda status: not status["unsaved_contribution_count"])
     assert not cluster.list_records("contribution_saved", expert=expert, clinic=first)
-    assert cluster.submit_tracer(unsaved).status == 409
+    assert cluster.submit_tracer(unsaved).status == 428
     # A request that names the refusal is checked again.
-    refusal = cluster.list_records("contribution_refused", expert=expert)[-1]
+    (refusal,) = cluster.list_records("contribution_refused", expert=expert)
     path, body = (
         f"{unsaved.path}&after_refusal={refusal['sequence']}",
         safetensors.numpy.save({TENSOR_NAME: unsaved.delta}),

@@ -41,8 +41,8 @@ class _ContributionQuery(msgspec.Struct):
     base_version: VersionNumber
     base_digest: Annotated[str, msgspec.Meta(max_length=128)]
     example_count: ExampleCount
-    # The sequence of the delta's latest recorded refusal, or 0. Without it, a 409 replaces the 428.
-    after_refusal: VersionNumber | None = None
+    # The sequence of a recorded refusal that precedes this request, or 0.
+    after_refusal: VersionNumber = 0
 
 
 class _ExportQuery(msgspec.Struct):

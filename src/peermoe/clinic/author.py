@@ -71,7 +71,7 @@ class Author:
         return submission
 
     async def request_save(
-        self, declaration: Declaration, data: memoryview, after_refusal: int | None = None
+        self, declaration: Declaration, data: memoryview, after_refusal: int = 0
     ) -> tuple[Receipt, bool]:
         """Return the receipt, and whether it is a repeat. The submission goes on after a 503.
 

@@ -115,7 +115,7 @@ class Declare(_Message, frozen=True, gc=False, omit_defaults=True):
     round: int | None = None
     # For an API delta, its position among this process's declarations. The answer returns it.
     number: int = 0
-    # Repeats a declaration that got `unknown_base` or an earlier refusal, because a client awaits that 409.
+    # Repeats a declaration that got `unknown_base`, because a client awaits that 409.
     needs_record: bool = False
 
 

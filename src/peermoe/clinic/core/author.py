@@ -77,7 +77,7 @@ class Submission:
     recording_numbers: set[int] = field(default_factory=set)
     overridden_sequence: int = 0
     # The `after_refusal` of each request. A client learns a sequence only after its record.
-    acknowledged_sequences: set[int | None] = field(default_factory=set)
+    acknowledged_sequences: set[int] = field(default_factory=set)
 
     @property
     def is_blocked(self) -> bool:
@@ -110,8 +110,7 @@ class Uploaded(NamedTuple):
 
 class RequestOpened(NamedTuple):
     submission: Submission
-    # None from a client that does not know the 428.
-    after_refusal: int | None
+    after_refusal: int
     # False if the request has created the submission.
     is_repeat: bool
 
@@ -371,10 +370,8 @@ class AuthorCore:
         if message.sequence in submission.acknowledged_sequences:
             submission.overridden_sequence = message.sequence
             self._send_declaration(submission, is_urgent=True)
-        elif submission.open_request_count and None in submission.acknowledged_sequences:
-            # Its 409 needs a new record, which ends the submissions that have named the earlier one.
-            self._send_declaration(submission, is_urgent=True, needs_record=True)
         else:
+            # A 409 would state another clinic's reason, and would not end the submissions since the record.
             self._resolve_submission(submission, RecordedRefusalError(message.message, message.sequence))
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:

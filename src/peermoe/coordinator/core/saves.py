@@ -211,11 +211,6 @@ class SaveTracker:
                 sequence, record = recorded
                 reason = f"record {sequence} refused this delta at {record.clinic}"
                 refusal = Refusal(declaration, record.code, reason, sequence, message.number)
-                if message.needs_record:
-                    code = "conflicting_contribution"
-                    is_recorded = self._record_refusal(pin, declaration, code)
-                    reason += "; submit it on a later base, or add after_refusal=0 to have it checked again"
-                    refusal = Refusal(declaration, code, reason, 0, message.number, is_recorded)
                 self._send_refusal(pin, message, refusal)
                 return True
         return False
