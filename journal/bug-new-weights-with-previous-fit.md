@@ -1,4 +1,6 @@
-# New weights met the previous personal fit (open for custom models)
+# New weights met the previous personal fit
+
+This first fix was replaced by [the served bundle](served-bundle.md), which takes the last option below.
 
 **Found by.** A tester (a model).
 
@@ -32,7 +34,5 @@ A PyTorch fit is 8 passes of gradient steps. The client waited for 60 s in all a
 | Fit a copy concurrently | A custom trainer's methods run one at a time. For PyTorch, see the prototype. |
 | Wait for the trainer, or answer 503 | It breaks the promise that a prediction never waits for training, for as long as a training job lasts. |
 | Answer with the versions of the last fit | They would be below those that `/v1/experts` has reported. If that lagged too, a hung trainer would stop all new versions. |
-
-**Tests.** `tests/clinic/test_serving_fit.py`, `test_equal_versions_give_equal_answers`, and the expected failure `tests/known_issues/test_previous_fit.py`.
 
 **Cost with more notes.** A tester (a model) ran `neural` with 3,600 notes at the clinic, five clinics on three cores and a round every 6 s. In two runs the p99 was 282 and 378 ms, and the maximum 1.6 and 1.1 s. 0.2.0 had a p99 of 46 and 35 ms. The fix stays, because the faster answers were wrong.

@@ -10,4 +10,4 @@
 
 **Cost.** In a restored network, a clinic is ready one fit later, and PyTorch trains its first round with fitted personal parts.
 
-**Test.** `tests/clinic/test_restored_network_fit.py`. The tester's cluster now has 64 of 119 right, before and after a restart.
+**Test.** `tests/clinic/test_initial_personalisation.py`. The tester's cluster now has 64 of 119 right, before and after a restart.

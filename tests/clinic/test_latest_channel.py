@@ -114,6 +114,14 @@ async def test_only_weights_that_the_fit_has_read_and_new_notes_cause_another(cl
     assert await count_fits() == 3
 
 
+async def test_slow_fit_waits_for_further_versions_unless_a_request_needs_it(clinic):
+    clinic.training.fit_duration_s = 1000.0
+    clinic.model.set_priorities([0])
+    for _ in range(3):
+        await clinic.install_heads(clinic.chains.commit_version(0))
+    assert (await clinic.predict_weight({0: 4}), clinic.trainer.fit_count) == ((4, True), 2)
+
+
 def test_predictor_of_a_wrapped_trainer_keeps_the_wrapper():
     class Wrapper:
         def __getattr__(self, name):

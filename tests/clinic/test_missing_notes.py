@@ -1,6 +1,7 @@
 """A fit never meets other weights. Deleted notes yield no fit, and unavailable ones delay new versions."""
 
 import contextlib
+import shutil
 from dataclasses import replace
 from unittest.mock import Mock
 
@@ -205,6 +206,18 @@ async def test_deleted_link_or_target_discards_the_fit(network, tmp_path, share,
     async with start_clinic(network, tmp_path, NOTES) as clinic:
         assert await has_fit_after_poll(clinic, exports := open_exports(tmp_path / "exports"))
         (tmp_path / path).unlink()
+        assert not await has_fit_after_poll(clinic, exports)
+
+
+async def test_link_into_a_deleted_directory_keeps_the_bundle_until_the_link_is_deleted(
+    network, tmp_path, share
+):
+    """The deletion cannot be distinguished from an unmount."""
+    async with start_clinic(network, tmp_path, NOTES) as clinic:
+        assert await has_fit_after_poll(clinic, exports := open_exports(tmp_path / "exports"))
+        shutil.rmtree(share)
+        assert await has_fit_after_poll(clinic, exports)
+        (tmp_path / "exports/train.csv").unlink()
         assert not await has_fit_after_poll(clinic, exports)
 
 

@@ -1,4 +1,4 @@
-"""A revoked clinic's adoption, which binds its replacement. See journal/revoked-clinic-renumbering.md."""
+"""A revoked clinic's adoption, which binds its replacement. See journal/served-bundle.md."""
 
 import pytest
 

@@ -36,6 +36,9 @@ from peermoe.storage.cached_record import encode_record
 _MAX_STORED_AGE = 3
 _MAX_RETRY_DELAY_S = 60.0
 _STORE_NICENESS = 10
+# A fit that takes over POLL_S starts once no version has arrived for this share of its duration. See
+# journal/served-bundle.md.
+_QUIET_SHARE = 0.2
 
 Versions = Mapping[int, ServedVersion]
 
@@ -188,18 +191,33 @@ class LatestChannel:
 
     def _is_urgent(self) -> bool:
         """A fit that nobody waits for would be outdated by the next download, and would delay its fit."""
-        return bool(
-            self._model.has_urgent_report
-            or self._waiter_count
-            or self.bundle is None
-            or self._training.find_fit(self._list_next_versions())
-        )
+        return self._model.has_urgent_report or not self._may_postpone()
+
+    def _may_postpone(self) -> bool:
+        """Whether the next bundle needs a fit, for which no request waits."""
+        is_awaited = self._waiter_count or self.bundle is None
+        return not (is_awaited or self._training.find_fit(self._list_next_versions()))
+
+    async def _wait_for_further_versions(self) -> None:
+        """A version that arrives just after the start of a slow fit would cost a whole further one."""
+
+        def is_interrupted() -> bool:
+            return self._have_inputs_changed(*inputs) or self._waiter_count > 0
+
+        duration_s = self._training.fit_duration_s
+        deadline = self._loop.time() + duration_s
+        while duration_s > POLL_S and self._loop.time() < deadline and self._may_postpone():
+            self._model.start_deferred_downloads()
+            inputs = self._list_next_versions(), self._training.adopted
+            if not await self._changed.wait_until(is_interrupted, _QUIET_SHARE * duration_s):
+                return
 
     async def _follow_versions(self) -> None:
         model, delay_s = self._model, POLL_S
         while True:
             await self._changed.wait_until(lambda: model.report or self._is_outdated())
             await self._changed.wait_until(self._is_urgent, POLL_S)
+            await self._wait_for_further_versions()
             inputs, previous_error = (self._list_next_versions(), self._training.adopted), self._error
             self._error, self._started_count = None, self._started_count + 1
             timer = Timer(HTTP_TIMEOUT_S, self._report_late_fit)

@@ -82,6 +82,8 @@ class Training:
         # For a clinic whose personal parts never change.
         self._constant_fit = Fit({}, self._personal.initial, trainer)
         self._is_fit_withdrawn = False
+        # Of the last fit, without its wait for the trainer.
+        self.fit_duration_s = 0.0
 
     async def run_trainer(self, function: Callable[[], T], *, is_urgent: bool = False) -> T:
         async def run_exclusively() -> T:
@@ -154,7 +156,9 @@ class Training:
                     "exports, or set `train = false` to serve them without personal parts",
                 )
             step_number = None if is_withdrawn else round_number
+            started_at = self._context.environment.get_precise_time()
             fit = self._personal.update_fit(versions, notes, step_number, self.is_personalised)
+            self.fit_duration_s = self._context.environment.get_precise_time() - started_at
             self._check_columns(versions[SHARED].tensors)
             return versions, fit
 

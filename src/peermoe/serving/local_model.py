@@ -133,6 +133,9 @@ class LocalModel:
         """Return those for which `on_failure` was called in this round, and that are still behind."""
         return sorted(self._core.unavailable)
 
+    def start_deferred_downloads(self) -> None:
+        self._handle_event(events.ReaderWaiting(()))
+
     def add_priority(self, expert: int) -> None:
         self._handle_event(events.ExpertFollowed(expert))
 
@@ -298,7 +301,7 @@ class LocalModel:
         if self.is_readable and not list_missing():
             return
         self.check_joined()
-        self._handle_event(events.ReaderWaiting(()))
+        self.start_deferred_downloads()
         await self.changed.wait_until(lambda: not self.is_rolling_back, _ROLLBACK_TIMEOUT_S)
         missing = await self._wait_for_missing_versions(list_missing)
         self.check_readable()
