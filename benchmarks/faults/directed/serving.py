@@ -98,7 +98,7 @@ def roll_back_during_initial_personalisation(network):
 
 @register_schedule()
 def block_initial_personalisation_past_timeout(network):
-    """After 30 s a clinic reports its blocked fit, and predicts with its stored fit, or not at all."""
+    """A clinic predicts with its stored fit. Without one it refuses, and reports a blocked fit after 30 s."""
     clinic = network.outbound_names[0]
     network.wait_for_rounds(2)
     network.pause_training()
@@ -109,11 +109,6 @@ def block_initial_personalisation_past_timeout(network):
     with start_with_blocked_personalisation(network, clinic):
         assert read_first_predictions(network, clinic) == expected, "an answer without the stored fit"
         elapsed_s = time.monotonic() - started_at
-        wait_until(
-            lambda: "not fitted after 30 s" in str(network.call_coordinator("GET", "/v1/fleet")["clinics"]),
-            TIMEOUT_S,
-            f"the problem report of {clinic}",
-        )
     wait_until(lambda: find_predictions(network, clinic) == expected, TIMEOUT_S, "personalised predictions")
     network.replace_disks({clinic: None})
     with start_with_blocked_personalisation(network, clinic):
@@ -121,6 +116,11 @@ def block_initial_personalisation_past_timeout(network):
         while time.monotonic() < deadline:
             assert not find_predictions(network, clinic), "an answer without personal parts"
             time.sleep(0.2)
+        wait_until(
+            lambda: "not fitted after 30 s" in str(network.call_coordinator("GET", "/v1/fleet")["clinics"]),
+            TIMEOUT_S,
+            f"the problem report of {clinic}",
+        )
     assert read_first_predictions(network, clinic) == expected
     return {"first_answer_s": round(elapsed_s)}
 
