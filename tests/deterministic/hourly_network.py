@@ -98,7 +98,8 @@ class HourlyNetwork:
         for node in self.list_nodes():
             node.observer = observer
             node.start_process({})
-        self.round_timeout_s = 200
+        # The rounds of a tiny model wait for tokens.
+        self.round_timeout_s = 200 if clinic_allowance_bytes >= 200e3 else max(2 * interval_s, 200)
         # Called every 10 ms of a round, and every 100 ms between rounds.
         self.inject_faults = lambda: None
 

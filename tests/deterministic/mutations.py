@@ -162,7 +162,7 @@ MUTATIONS = {
     "restart-renews-allowance": Mutation(
         "system",
         "peermoe.transport.limiter.ByteLimiter.set_fleet_size",
-        lambda original, limiter, *counts: (original(limiter, *counts), limiter.open_round()),
+        lambda original, limiter, *terms: (original(limiter, *terms), limiter.open_round()),
         ("loop_coordinator_crashes",),
     ),
     "lease-never-lapses": Mutation(

@@ -72,8 +72,7 @@ def measure_wipe_loop(
         shared_length=BUILTIN_SHARED_LENGTH if has_shared_parts else None,
     ) as network:
         world, counter = network.world, ServerByteCounter(network)
-        # The rounds of a tiny model wait for tokens.
-        network.round_timeout_s, active = 2 * interval_s, find_active(network)
+        active = find_active(network)
         while active.service.progress.round < round_count:
             network.advance_time(1)
             started_at = world.now

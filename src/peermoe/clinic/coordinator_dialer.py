@@ -45,6 +45,7 @@ class CoordinatorDialer:
             f"not connected yet; the byte allowance delays a new process by up to {wait_s:.0f} s"
         )
         self.is_revoked = False
+        self.session_address: str | None = None
         # address -> the refusal, until a coordinator there has this node's protocol version
         self.version_mismatches: dict[str, str] = {}
         # Connections that fell silent although the coordinator accepted a new one at once.
@@ -74,6 +75,7 @@ class CoordinatorDialer:
         """Dial `address` for as long as the process runs. `serve` returns once its connection has closed."""
         closed_at, rejection_count, logged_message, has_expired = self._loop.time(), 0, "", False
         while True:
+            await self._wait_for_spare_tokens(address)
             dialled_at, connected = self._loop.time(), asyncio.Event()
             result = await self._dial_coordinator(address, credentials, connected.set)
             # A slow failure may mean that the coordinator is overloaded.
@@ -121,6 +123,14 @@ class CoordinatorDialer:
             close_after_s = max(timeout_s, self.min_timeout_s, get_min_timeout())
             connection.watch_liveness(min(idle_s, get_max_interval()), close_after_s, on_change)
             await self.changed.wait_for_change()
+
+    async def _wait_for_spare_tokens(self, address: str) -> None:
+        """A standby that restarts in a loop must leave the tokens that a takeover needs."""
+        while (
+            self.session_address not in (None, address)
+            and self.limiter.count_spare_tokens() < HANDSHAKE_BYTES
+        ):
+            await self.changed.wait_for_change(_MIN_REDIAL_S)
 
     async def _dial_coordinator(
         self, address: str, credentials: Credentials | None, on_connect: Callable[[], None]

@@ -46,7 +46,7 @@ _BATCH_DELAY_S = TICK_S / 10
 # What the coordinator sends for an API delta, for a head, and at least for a message.
 _DECLARATION_BYTES, _HEAD_BYTES, _ANSWER_BYTES = 2500, 300, 150
 # A message that is repeated more often leaves the bucket's reserve to new ones.
-_MAX_PROMPT_COUNT, _MAX_COUNTED_KEYS = 3, 4096
+_MAX_PROMPT_COUNT, _MAX_COUNTED_KEYS = 4, 4096
 
 
 class CoordinatorLink:
@@ -169,8 +169,6 @@ class CoordinatorLink:
 
     def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:
         if isinstance(message, Declare):
-            if not message.needs_holders:
-                return True
             if (
                 self._is_repeated(message.declaration)
                 and self.dialer.limiter.count_tokens(Priority.REFILL) <= 0
@@ -178,7 +176,7 @@ class CoordinatorLink:
                 return False
             if len(self._declaration_counts) > _MAX_COUNTED_KEYS:
                 self._declaration_counts.clear()
-            is_paid = connection.pay_peer(
+            is_paid = not message.needs_holders or connection.pay_peer(
                 _DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)
             )
             self._declaration_counts[message.declaration] += is_paid
@@ -239,6 +237,7 @@ class CoordinatorLink:
             self._active_epochs.pop(previous, None)
             previous.abort()
         self.connection, self.is_welcomed, self._queue = chosen, False, []
+        self.dialer.session_address = self._connected_addresses[chosen] if chosen else None
         self._optional_messages.clear()
         self._declaration_counts.clear()
         self.changed.notify_waiters()

@@ -56,6 +56,8 @@ _CANDIDATE_DELAY_S = 1.0
 # A failing witness is retried after this share of the time for which it has failed.
 _RETRY_SHARE, _MAX_RETRY_DELAY_S = 0.1, 300.0
 _MAX_LISTED_COUNT = 10
+# Of a round's tokens.
+_MAX_SNAPSHOT_SHARE = 0.6
 # A small batch and its acknowledgement.
 _CALL_BYTES = 600
 # The calls to each witness of a commit that follows expired acknowledgements.
@@ -148,6 +150,11 @@ class LedgerDriver:
     def is_superseded_by_minority(self) -> bool:
         """A failed candidate left a witness with a higher promise, so only a new epoch can use it again."""
         return isinstance(self._machine, Replication) and self._machine.superseded_count > 0
+
+    @property
+    def is_leading(self) -> bool:
+        """Whether this coordinator has an epoch, or is acquiring one."""
+        return self._machine is not None
 
     @property
     def standby_count(self) -> int:
@@ -427,13 +434,28 @@ class LedgerDriver:
             self._archive.add_batch(earlier, earlier_records, starts_at_snapshot=starts_at_snapshot)
         self._archive.add_batch(batch, numbered)
         self._unarchived = []
-        if snapshot_content:
-            payload = compress_content(snapshot_content)
+        if snapshot_content and self._fits_in_round(payload := compress_content(snapshot_content)):
             # Nothing waits for it; it is known to be committed once the next batch is.
             self._unarchived = [
                 (self._append_batch(replication, payload, batch.last_sequence, True), (), False)
             ]
             self._tail_bytes, self._snapshot_bytes = 0, len(payload)
+
+    def _fits_in_round(self, snapshot: bytes) -> bool:
+        """Every later commit would wait behind the copies of a larger snapshot."""
+        limiter, byte_count = (
+            self._endpoint.link.limiter,
+            len(snapshot) * (len(self._witnesses) + self.standby_count),
+        )
+        if limiter and byte_count > _MAX_SNAPSHOT_SHARE * limiter.grant_bytes:
+            logger.warning(
+                "the ledger's snapshot is postponed: its copies take %d bytes, and a round has %d; deleting "
+                "releases makes it smaller",
+                byte_count,
+                limiter.grant_bytes,
+            )
+            return False
+        return True
 
     def _is_tail_long(self) -> bool:
         return self._tail_bytes > max(self._min_tail_bytes, _SNAPSHOT_RATIO * self._snapshot_bytes)
@@ -555,13 +577,11 @@ class LedgerDriver:
         """Return whether it has waited. Calls that got their tokens one by one would outlast each other's
         acknowledgements."""
         limiter, byte_count = self._endpoint.link.limiter, _CALL_BYTES * len(self._witnesses)
-        if limiter is None or limiter.count_tokens(Priority.CONTROL) >= min(byte_count, limiter.capacity / 2):
+        if limiter is None or limiter.count_tokens(Priority.CONTROL) >= byte_count:
             return False
         self._waiting_count += 1
         try:
-            await limiter.wait_for_tokens(
-                int(min(_COMMIT_CALL_COUNT * byte_count, limiter.capacity)), URGENT_RANK
-            )
+            await limiter.wait_for_tokens(_COMMIT_CALL_COUNT * byte_count, URGENT_RANK)
         finally:
             self._waiting_count -= 1
         return True

@@ -84,7 +84,7 @@ class CoordinatorService:
         source_host = None if listen_host in ("0.0.0.0", "::") else listen_host
         period_s = estimate_period_s(genesis, config.rounds.interval_s, config.rounds.deadline_s)
         self.limiter = ByteLimiter(compute_clinic_allowance(genesis), period_s, is_clinic=False)
-        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1)
+        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1, is_active=False)
         self.endpoint = Endpoint(
             genesis.network,
             config.credentials,
@@ -391,7 +391,7 @@ class CoordinatorService:
         clinic_count = self.config.rounds.minimum_clinics
         with contextlib.suppress(RefusalError):
             clinic_count = max(len(self.ledger.get_known_state().joined_sequences), clinic_count)
-        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count)
+        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count, self.ledger.is_leading)
         if self._epoch:
             self.limiter.period_s = self._epoch[0].view.period_s
 

@@ -26,7 +26,7 @@ from peermoe.protocol.byte_limits import MASK_SUM_COUNT
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
-from peermoe.transport.limiter import ROUND_SHARE, ByteLimiter
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.limiter import Priority as TokenPriority
 
 logger = logging.getLogger(__name__)
@@ -170,9 +170,7 @@ class SharedReducer:
         return self._limiter.count_tokens(TokenPriority.BULK) >= self._layout.file_size
 
     def _limit_sample_size(self, size: int) -> int:
-        available_bytes = (
-            _MAX_SAMPLE_SHARE * ROUND_SHARE * self._view.allowance_bytes - self._layout.file_size
-        )
+        available_bytes = _MAX_SAMPLE_SHARE * self._limiter.grant_bytes - self._layout.file_size
         max_size = int(available_bytes / (4 * self._update_layout.element_count)) - MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 

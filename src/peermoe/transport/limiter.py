@@ -36,6 +36,8 @@ _ETHERNET_SEGMENT_BYTES: Final = 1448
 
 # A bucket keeps this share of its capacity for reconnections and control frames, up to this much a clinic.
 _RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.6, 64 << 10
+# A standby's bucket holds the tokens of a handshake for each clinic, and of this many for itself.
+_STANDBY_HANDSHAKE_COUNT: Final = 3
 # Bulk data leaves this share of a round's grant to the control frames.
 _ROUND_CONTROL_SHARE: Final = 0.1
 # A longer queue of frames, such as a ledger backlog, has the priority of bulk data.
@@ -97,8 +99,11 @@ class ByteLimiter:
         self._clinic_allowance_bytes = clinic_allowance_bytes
         self._loop = asyncio.get_running_loop()
         self._level = self._round_level = self._round_capacity = 0.0
-        self._clinic_count, self.capacity = 1, _CLINIC_SHARE * clinic_allowance_bytes
-        self._reserve = min(_RESERVE_SHARE * self.capacity, _MAX_RESERVE_BYTES)
+        self._clinic_count, self._capacity = (
+            1,
+            max(_CLINIC_SHARE * clinic_allowance_bytes, 2 * HANDSHAKE_BYTES),
+        )
+        self._reserve = min(_RESERVE_SHARE * self._capacity, _MAX_RESERVE_BYTES)
         self._refilled_at = self._loop.time()
         self._issued_at = self._refilled_at - certificate_age_s
         self.period_s = period_s
@@ -124,6 +129,10 @@ class ByteLimiter:
         return compute_idle_probe_s(self._clinic_allowance_bytes, self.period_s)
 
     @property
+    def grant_bytes(self) -> float:
+        return ROUND_SHARE * self._clinic_count * self._clinic_allowance_bytes
+
+    @property
     def has_low_clinic(self) -> bool:
         """Whether a clinic waits for this coordinator to refill its bucket."""
         return any(account.cost_factor == 1 for account in self._requests[Priority.REFILL])
@@ -139,21 +148,25 @@ class ByteLimiter:
         self.period_s, self._issued_at = period_s, -math.inf
         self._schedule_dispatch()
 
-    def set_fleet_size(self, clinic_count: int, coordinator_count: int) -> None:
+    def set_fleet_size(self, clinic_count: int, coordinator_count: int, is_active: bool) -> None:
         self._clinic_count = clinic_count
-        self.capacity = _COORDINATOR_SHARE * clinic_count * self._clinic_allowance_bytes / coordinator_count
-        self._reserve = min(_RESERVE_SHARE * self.capacity, clinic_count * _MAX_RESERVE_BYTES)
+        self._capacity = _COORDINATOR_SHARE * clinic_count * self._clinic_allowance_bytes / coordinator_count
+        if not is_active:
+            # A restart loses the bucket's tokens, and a standby needs few.
+            self._capacity = min(self._capacity, (clinic_count + _STANDBY_HANDSHAKE_COUNT) * HANDSHAKE_BYTES)
+        self._reserve = min(_RESERVE_SHARE * self._capacity, clinic_count * _MAX_RESERVE_BYTES)
+        if self._refillable and self._needs_refill():
+            self._schedule_dispatch()
 
     def open_round(self) -> None:
         """Call only after the opening is committed, so that no restart can repeat the grant."""
         self.close_round()
-        self._round_capacity = ROUND_SHARE * self._clinic_count * self._clinic_allowance_bytes
-        self._round_level = self._round_capacity
+        self._round_level = self._round_capacity = self.grant_bytes
 
     def open_first_epoch(self) -> None:
         """A new network's time before its first round has an allowance of its own."""
         self.open_round()
-        self._level = self.capacity
+        self._level = self._capacity
 
     def close_round(self) -> None:
         """The rest of the grant fills the buckets. What they cannot hold expires."""
@@ -165,10 +178,10 @@ class ByteLimiter:
         accounts = (
             [account for account in self._accounts if account.cost_factor == 1] if is_refill_slow else []
         )
-        byte_count = int((self._level - self.capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
+        byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
         for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
             account.send_tokens(Priority.PAYMENT, byte_count)
-        self._level = min(self._level, self.capacity)
+        self._level = min(self._level, self._capacity)
         self._schedule_dispatch()
 
     def count_tokens(self, priority: Priority) -> float:
@@ -251,7 +264,7 @@ class ByteLimiter:
         self._add_tokens(byte_count - round_bytes)
 
     def _add_tokens(self, byte_count: float, queued_bytes: int = 0) -> None:
-        self._level = max(self._level, min(self._level + byte_count, self.capacity + queued_bytes))
+        self._level = max(self._level, min(self._level + byte_count, self._capacity + queued_bytes))
         self._schedule_dispatch()
 
     def _refill_tokens(self) -> None:
@@ -261,13 +274,13 @@ class ByteLimiter:
         byte_count, self._refilled_at = (now - previous) * self.refill_rate, now
         if previous - self._issued_at < _MAX_CERTIFICATE_AGE_S:
             byte_count += self._count_certificate_tokens(now) - self._count_certificate_tokens(previous)
-        self._level = max(self._level, min(self._level + byte_count, self.capacity))
+        self._level = max(self._level, min(self._level + byte_count, self._capacity))
 
     def _count_certificate_tokens(self, now: float) -> float:
         """They depend only on the time, so all processes of a restart loop share them."""
         age_s = min(max(now - self._issued_at, 0), _MAX_CERTIFICATE_AGE_S)
         scale = math.log1p(_MAX_CERTIFICATE_AGE_S / _MIN_CERTIFICATE_AGE_S)
-        return self.capacity * math.log1p(age_s / _MIN_CERTIFICATE_AGE_S) / scale
+        return self._capacity * math.log1p(age_s / _MIN_CERTIFICATE_AGE_S) / scale
 
     def _schedule_dispatch(self) -> None:
         if not self._is_dispatch_due:
@@ -282,24 +295,35 @@ class ByteLimiter:
             (count for rank, count in self._waiters.values() if rank == URGENT_RANK), default=0
         )
         self._serve_requests(Priority.CONTROL, used_bytes + urgent_bytes)
-        for waiter, (rank, byte_count) in sorted(self._waiters.items(), key=lambda item: item[1]):
-            if self.count_tokens(Priority.CONTROL) - used_bytes < byte_count:
-                for account in self._accounts:
-                    account.request_tokens(
-                        Priority.CONTROL if rank == URGENT_RANK else Priority.BULK, byte_count
-                    )
-            elif not waiter.done():
-                waiter.set_result(None)
-            used_bytes += byte_count * (rank != URGENT_RANK)
+        used_bytes = self._resume_waiters(used_bytes) + urgent_bytes
         used_bytes = self._resume_senders(Priority.BULK, used_bytes)
         self._serve_requests(Priority.BULK, used_bytes)
         self._serve_requests(Priority.REFILL, used_bytes)
         for account in list(self._refillable) if self._needs_refill() else ():
-            account.request_tokens(Priority.REFILL, (self.capacity - self._level) / len(self._accounts))
+            account.request_tokens(Priority.REFILL, (self._capacity - self._level) / len(self._accounts))
+        is_urgent = self._blocked or self._requests[Priority.CONTROL] or urgent_bytes
+        if not self.is_clinic and is_urgent and self.is_depleted:
+            # The clinics that no frame waits for give up to half of their reserves.
+            for account in self._accounts:
+                account.request_tokens(Priority.BULK, self._reserve / 2 / len(self._accounts))
         if self._timer:
             self._timer.cancel()
         if self.is_clinic and (self._blocked or self._waiters or any(self._requests.values())):
             self._timer = self._loop.call_later(self._compute_poll_s(), self._schedule_dispatch)
+
+    def _resume_waiters(self, used_bytes: float) -> float:
+        """Return `used_bytes`, plus what the waiters are about to spend. Urgent ones share their tokens."""
+        for waiter, (rank, byte_count) in sorted(self._waiters.items(), key=lambda item: item[1]):
+            if (missing_bytes := used_bytes + byte_count - self.count_tokens(Priority.CONTROL)) > 0:
+                for account in self._accounts:
+                    if rank == URGENT_RANK:
+                        account.request_tokens(Priority.CONTROL, missing_bytes / len(self._accounts))
+                    else:
+                        account.request_tokens(Priority.BULK, byte_count)
+            elif not waiter.done():
+                waiter.set_result(None)
+            used_bytes += byte_count * (rank != URGENT_RANK)
+        return used_bytes
 
     def _compute_poll_s(self) -> float:
         is_urgent = self._blocked or self._waiters or self._requests[Priority.CONTROL]
@@ -487,7 +511,8 @@ class Account:
             elif self in limiter._blocked and self is not next(iter(limiter._blocked)):
                 # The peer has paid for this connection's frames, so they go first.
                 limiter._blocked = {self: None} | limiter._blocked
-            limiter._add_tokens(byte_count, (self in limiter._blocked) * self.estimate_cost())
+            awaited_bytes = max((count for _, count in limiter._waiters.values()), default=0)
+            limiter._add_tokens(byte_count, awaited_bytes + (self in limiter._blocked) * self.estimate_cost())
 
     def _block_sender(self) -> None:
         if self._is_open:
