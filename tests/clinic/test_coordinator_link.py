@@ -109,7 +109,7 @@ async def test_optional_messages_wait_for_spare_tokens_and_those_of_a_round_do_n
     await asyncio.sleep(0.3)
     link.connection.send_notification.assert_called_once_with(urgent)
     with pytest.raises(RefusalError, match="allowance is used up; retry in"):
-        link.check_allowance()
+        link.check_allowance(declaration)
     link.connection.pay_peer.return_value = True
     while link.connection.send_notification.call_count < 2:
         await asyncio.sleep(0.05)

@@ -21,7 +21,7 @@ def submit_delta(node, expert, base, seed):
 
     async def request_save():
         try:
-            context.link.check_allowance()
+            context.link.check_allowance(declaration)
             await node.service.author.request_save(declaration, data)
         except RefusalError as error:
             return str(error)

@@ -220,10 +220,10 @@ class ClinicApi:
         body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
         data = await context.worker.run_sized(len(body), self._encode_delta, body)
         self._node.model.check_joined()
-        context.link.check_allowance()
         declaration = Declaration(
             expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
         )
+        context.link.check_allowance(declaration)
         self._node.rounds.follow_expert(expert)
         try:
             receipt, is_repeat = await self._node.author.request_save(declaration, data, query.after_refusal)

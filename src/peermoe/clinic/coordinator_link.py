@@ -6,7 +6,6 @@ The clinic stays connected to the standbys too, so a takeover moves the session 
 import asyncio
 import logging
 import math
-from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -22,6 +21,7 @@ from peermoe.protocol import link
 from peermoe.protocol.control import (
     ClinicMessage,
     CoordinatorMessage,
+    Declaration,
     Declare,
     Hello,
     Problem,
@@ -45,8 +45,7 @@ _LINK_DECODER = msgspec.msgpack.Decoder(link.CoordinatorLinkMessage)
 _BATCH_DELAY_S = TICK_S / 10
 # What the coordinator sends for an API delta, for a head, and at least for a message.
 _DECLARATION_BYTES, _HEAD_BYTES, _ANSWER_BYTES = 2500, 300, 150
-# A message that is repeated more often leaves the bucket's reserve to new ones.
-_MAX_PROMPT_COUNT, _MAX_COUNTED_KEYS = 4, 4096
+_MAX_DECLARED_COUNT = 4096
 
 
 class CoordinatorLink:
@@ -67,7 +66,8 @@ class CoordinatorLink:
         self._active_epochs: dict[Connection, int] = {}
         # Messages that no round awaits, until the limiter has spare tokens. A newer one replaces its key's.
         self._optional_messages: dict[Hashable, ClinicMessage] = {}
-        self._declaration_counts: Counter[Hashable] = Counter()
+        # Those sent since their client's last request. Their repeats leave the bucket's reserve to new ones.
+        self._declared: set[Hashable] = set()
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
         self._started_at, self._disconnected_at = self._loop.time(), math.inf
@@ -142,10 +142,11 @@ class CoordinatorLink:
             return "connected; the coordinator waits for its witnesses"
         return self.dialer.last_error
 
-    def check_allowance(self) -> None:
-        """Raise RefusalError if another API delta would wait long for the limiter."""
+    def check_allowance(self, declaration: Declaration) -> None:
+        """Call for each request of an API delta. Raises RefusalError if it would wait long for tokens."""
+        self._declared.discard(declaration)
         limiter = self.dialer.limiter
-        waiting_count = sum(not self._is_repeated(key) for key in self._optional_messages)
+        waiting_count = len(self._optional_messages.keys() - self._declared)
         missing_bytes = waiting_count * _DECLARATION_BYTES - limiter.count_spare_tokens()
         if missing_bytes > STALL_S * limiter.refill_rate:
             wait_s = missing_bytes / limiter.refill_rate
@@ -164,23 +165,19 @@ class CoordinatorLink:
         else:
             self._queue_message(message, delay_s)
 
-    def _is_repeated(self, key: Hashable) -> bool:
-        return self._declaration_counts[key] >= _MAX_PROMPT_COUNT
-
     def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:
         if isinstance(message, Declare):
-            if (
-                self._is_repeated(message.declaration)
-                and self.dialer.limiter.count_tokens(Priority.REFILL) <= 0
-            ):
+            if not message.needs_holders:
+                return True
+            is_repeat = message.declaration in self._declared and not message.needs_record
+            if is_repeat and self.dialer.limiter.count_tokens(Priority.REFILL) <= 0:
                 return False
-            if len(self._declaration_counts) > _MAX_COUNTED_KEYS:
-                self._declaration_counts.clear()
-            is_paid = not message.needs_holders or connection.pay_peer(
-                _DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)
-            )
-            self._declaration_counts[message.declaration] += is_paid
-            return is_paid
+            if not connection.pay_peer(_DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)):
+                return False
+            if len(self._declared) == _MAX_DECLARED_COUNT:
+                self._declared.clear()
+            self._declared.add(message.declaration)
+            return True
         head_count = len(message.experts) if isinstance(message, RequestHeads) else 0
         return connection.pay_peer(_ANSWER_BYTES + _HEAD_BYTES * head_count)
 
@@ -239,7 +236,7 @@ class CoordinatorLink:
         self.connection, self.is_welcomed, self._queue = chosen, False, []
         self.dialer.session_address = self._connected_addresses[chosen] if chosen else None
         self._optional_messages.clear()
-        self._declaration_counts.clear()
+        self._declared.clear()
         self.changed.notify_waiters()
         if chosen:
             chosen.send_notification(link.CompressedFrame(link.compress_frame([self._create_hello()])))
