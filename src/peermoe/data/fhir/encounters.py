@@ -57,7 +57,6 @@ class EncounterTable:
         """`path` names the table in messages."""
         self.path, self._labels, self._note_format = path, labels, note_format
         self._files: Mapping[Path, ResourceFile] = {}
-        self._parse_label = create_label_parser(labels)
         self.notes = Notes([], [])
         self.errors: list[str] = []
         self.notices: list[str] = []
@@ -127,7 +126,7 @@ class EncounterTable:
         for resource in resources.values():
             if resource.values:
                 children.setdefault(resource.parent, []).append(resource)
-        columns = map_columns(self._note_format)
+        columns, parse_label = map_columns(self._note_format), create_label_parser(self._labels)
         types = [column.type for column in get_declarations(self._note_format)]
         content = io.StringIO(newline="")
         writer = csv.writer(content, quoting=csv.QUOTE_ALL)
@@ -139,7 +138,7 @@ class EncounterTable:
             related = sorted([encounter, *patient, *children.get(encounter.key, ())], key=_get_times)
             # A corrected label or note is the latest. A measurement at triage is the earliest.
             label, text = (_select_value(column, related[::-1], encounter) for column in columns[:2])
-            cells = [self._format_label(label), text.text]
+            cells = [_format_label(label, parse_label), text.text]
             for column, column_type in zip(columns[2:], types[1:], strict=True):
                 value = _select_value(column, related, encounter)
                 cells.append("; ".join(value.codes) if column_type == "code" and value.codes else value.text)
@@ -148,9 +147,10 @@ class EncounterTable:
             report_progress()
         return content.getvalue()
 
-    def _format_label(self, value: Value) -> str:
-        codes = (_ESI_LEVELS.get(code, code) for code in value.codes)
-        return next((code for code in codes if self._parse_label(code) not in (None, -1)), value.text)
+
+def _format_label(value: Value, parse_label: Callable[[str], int | None]) -> str:
+    codes = (_ESI_LEVELS.get(code, code) for code in value.codes)
+    return next((code for code in codes if parse_label(code) not in (None, -1)), value.text)
 
 
 def _is_removed(resource: Resource | None) -> bool:
