@@ -116,11 +116,9 @@ def block_initial_personalisation_past_timeout(network):
         while time.monotonic() < deadline:
             assert not find_predictions(network, clinic), "an answer without personal parts"
             time.sleep(0.2)
-        wait_until(
-            lambda: "not fitted after 30 s" in str(network.call_coordinator("GET", "/v1/fleet")["clinics"]),
-            TIMEOUT_S,
-            f"the problem report of {clinic}",
-        )
+        assert "not fitted after 30 s" in network.read_log(clinic)
+        # The workload's refusals replace the clinic's `last_problem` within a second.
+        assert network.call_coordinator("GET", "/v1/fleet")["problem_counts"]["trainer_overdue"] == 1
     assert read_first_predictions(network, clinic) == expected
     return {"first_answer_s": round(elapsed_s)}
 
