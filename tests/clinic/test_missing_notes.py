@@ -146,7 +146,7 @@ async def test_offline_export_without_notes_has_the_served_parts(network, tmp_pa
 async def test_fit_outlasts_an_empty_mount_point_but_not_a_deletion(network, tmp_path, monkeypatch):
     monkeypatch.setattr("peermoe.clinic.ingestion._DELETION_TIMEOUT_S", 0)
     (directory := tmp_path / "exports").mkdir()
-    exports = ExportDirectory(directory, ["1"], NoteFormat())
+    exports = open_exports(directory)
     async with start_clinic(network, tmp_path, NOTES, inode=exports.poll_notes().directory_inode) as clinic:
         unmounted = directory.rename(tmp_path / "unmounted")
         directory.mkdir()
