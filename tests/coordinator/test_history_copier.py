@@ -19,7 +19,7 @@ async def test_hung_witness_does_not_block_the_copy_of_the_history(monkeypatch):
     healthy = mock.Mock(call_within=mock.AsyncMock(), decode_response=lambda *_: mock.Mock(batches=[]))
     ledger = mock.Mock(connections={"hung": mock.Mock(call_within=time_out), "healthy": healthy})
     ledger.get_replication().get_first_index.return_value = 1
-    limiter = mock.Mock(count_spare_tokens=lambda: 1 << 20)
+    limiter = mock.Mock(count_spare_tokens=lambda: 1 << 20, has_low_clinic=False)
     task = asyncio.create_task(history_copier.HistoryCopier(ledger, archive, limiter).copy_history())
     try:
         await asyncio.wait_for(is_copied.wait(), 10)

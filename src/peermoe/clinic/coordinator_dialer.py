@@ -8,13 +8,13 @@ import re
 from collections.abc import Awaitable, Callable
 
 from peermoe.config import Credentials
-from peermoe.durations import OPERATION_TIMEOUT_S
+from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Signal
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.limiter import CLIENT_HELLO_BYTES, HANDSHAKE_BYTES
+from peermoe.transport.limiter import CLIENT_HELLO_BYTES, HANDSHAKE_BYTES, Priority
 from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
@@ -26,6 +26,9 @@ _MAX_REJECTION_DELAY_S = 300.0
 _OUTAGE_SHARE = 0.1
 # Unanswered handshakes at one address take this share of the limiter's refill in a long outage.
 _HANDSHAKE_SHARE = 0.2
+# Multiples of the time in which a bucket gains one handshake: to gain a witness host's whole reconnection,
+# and the delay of a reconnection while half of the reserve is left.
+_SESSION_RATIO, _LOW_DELAY_RATIO = 4, 0.9
 # Of the interval at which the active coordinator probes an idle clinic: the silence after which a clinic or a
 # witness probes it, a standby, and either one behind a NAT or proxy that has dropped an idle connection.
 _ACTIVE_PROBE_RATIO, _STANDBY_PROBE_RATIO, _KEEPALIVE_RATIO = 1.25, 5.0, 1 / 3
@@ -81,10 +84,12 @@ class CoordinatorDialer:
             # A slow failure may mean that the coordinator is overloaded.
             min_delay_s = max(min(self._loop.time() - dialled_at, OPERATION_TIMEOUT_S) / 5, _MIN_REDIAL_S)
             if isinstance(result, Exception):
-                error, has_expired = result, False
+                error, has_expired, lifetime_s = result, False, math.inf
             else:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
+                connected_at = self._loop.time()
                 await serve(result)
+                lifetime_s = self._loop.time() - connected_at
                 error, has_expired, closed_at = (
                     result.close_reason,
                     result.lease.has_expired,
@@ -104,7 +109,8 @@ class CoordinatorDialer:
                 delay_s = min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
                 await asyncio.sleep(random.uniform(0.5, 1.5) * delay_s)
             else:
-                await self._wait_to_redial(closed_at, min_delay_s, connected.is_set())
+                await self._wait_to_redial(closed_at, min_delay_s, connected.is_set() and error is result)
+                await self._outlast_restart_loop(lifetime_s)
 
     async def wait_for_disconnect(
         self,
@@ -123,6 +129,16 @@ class CoordinatorDialer:
             close_after_s = max(timeout_s, self.min_timeout_s, get_min_timeout())
             connection.watch_liveness(min(idle_s, get_max_interval()), close_after_s, on_change)
             await self.changed.wait_for_change()
+
+    async def _outlast_restart_loop(self, lifetime_s: float) -> None:
+        """After a short connection, keep the bucket's reserve for a coordinator that stays up."""
+        limiter, started_at = self.limiter, self._loop.time()
+        handshake_s = HANDSHAKE_BYTES / limiter.refill_rate
+        while lifetime_s < _SESSION_RATIO * handshake_s and limiter.count_tokens(Priority.REFILL) < 0:
+            delay_s = handshake_s * (_LOW_DELAY_RATIO if limiter.count_spare_tokens() > 0 else _SESSION_RATIO)
+            if (remaining_s := started_at + delay_s - self._loop.time()) <= 0:
+                return
+            await asyncio.sleep(min(remaining_s, POLL_S) + TICK_S)
 
     async def _wait_for_spare_tokens(self, address: str) -> None:
         """A standby that restarts in a loop must leave the tokens that a takeover needs."""

@@ -104,7 +104,7 @@ class EnrolmentListener:
         self._round_interval_s = config.rounds.interval_s
         self._round_deadline_s = compute_deadline(service.genesis, config.rounds, slowest_uplink_mbps=10.0)
         self._ledger = service.ledger
-        self._meter, self._limiter = service.meter, service.limiter
+        self._meter = service.meter
         self._endpoint = service.endpoint
         self._coordinator_address = config.listen_address
         # address -> the witness keys for which its claims have been read
@@ -232,22 +232,23 @@ class EnrolmentListener:
             contextlib.closing(stream),
             self._connections.track_connection(host),
         ):
-            async with self._limit_command(stream), limit_running_time(HTTP_TIMEOUT_S):
+            async with self._limit_command(stream, host), limit_running_time(HTTP_TIMEOUT_S):
                 await serve_protocol(stream, runner.server())
 
     @contextlib.asynccontextmanager
-    async def _limit_command(self, stream: TlsStream) -> AsyncIterator[None]:
-        """A client without a certificate costs enrolled nodes nothing. An operator waits for no clinic."""
+    async def _limit_command(self, stream: TlsStream, host: str) -> AsyncIterator[None]:
+        """A client without a certificate costs enrolled nodes nothing."""
         if not (certificate := stream.get_transport_info()["ssl_object"].getpeercert()):
             yield
             return
-        self._limiter.charge_command(HANDSHAKE_BYTES)
-        is_operator = tls.parse_peer_identity(certificate).role == tls.COORDINATOR_ROLE
-        await self._limiter.wait_for_command(is_urgent=is_operator)
+        commands, key = self._endpoint.commands, tls.parse_peer_identity(certificate).key
+        assert commands
+        commands.charge_handshake(key, host)
+        await commands.wait_for_tokens(key, host)
         try:
             yield
         finally:
-            self._limiter.charge_command(max(stream.count_bytes() - HANDSHAKE_BYTES, 0))
+            commands.charge_bytes(key, max(stream.count_bytes() - HANDSHAKE_BYTES, 0))
 
     def _authenticate_node(self, request: web.Request) -> tuple[tls.Identity, EllipticCurvePublicKey]:
         session = request.get_extra_info("ssl_object")

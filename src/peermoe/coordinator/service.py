@@ -44,7 +44,7 @@ from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.limiter import ByteLimiter
+from peermoe.transport.limiter import HANDSHAKE_BYTES, ByteLimiter
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter
 
@@ -84,7 +84,7 @@ class CoordinatorService:
         source_host = None if listen_host in ("0.0.0.0", "::") else listen_host
         period_s = estimate_period_s(genesis, config.rounds.interval_s, config.rounds.deadline_s)
         self.limiter = ByteLimiter(compute_clinic_allowance(genesis), period_s, is_clinic=False)
-        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1, is_active=False)
+        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1, is_small=True)
         self.endpoint = Endpoint(
             genesis.network,
             config.credentials,
@@ -105,6 +105,8 @@ class CoordinatorService:
         self.progress = Progress()
         self.commit_started_at: float | None = None
         self._loop = asyncio.get_running_loop()
+        # Until then, or until its first grant, this process may be one of a restart loop.
+        self._new_until = self._loop.time() + 2 * HANDSHAKE_BYTES / self.limiter.refill_rate
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
         self.meter = ByteMeter()
@@ -226,6 +228,7 @@ class CoordinatorService:
             self._reported_cpu_s = time.process_time()
             self._update_limiter()
             if state.sequence == _FIRST_EPOCH_SEQUENCE:
+                self._update_limiter(has_grant=True)
                 self.limiter.open_first_epoch()
             sessions = Sessions(
                 core,
@@ -269,16 +272,20 @@ class CoordinatorService:
         state = view.state
         terms = LeaseTerms(len(state.joined_sequences))
         round_number, opened_at = state.round_number, self._loop.time()
+        if state.round and self.limiter.is_refill_slow:
+            # Frequent probes at the start of each epoch would take the tokens of the next reconnection.
+            opened_at -= max(self._environment.get_wall_time() - state.round.opened_at, 0)
         probe_count = count_lease_probes(self.genesis)
         while True:
             if state.round_number != round_number:
                 round_number, opened_at = state.round_number, self._loop.time()
             now = self._loop.time()
             work_stall_s = self.ledger.work_stall.get_delay(now)
-            # Without tokens, the witnesses cannot probe often, and each change of the terms costs a call.
-            age_s = view.period_s if self.limiter.is_depleted else now - opened_at
+            if self.limiter.is_depleted and self.limiter.is_refill_slow:
+                # The witnesses cannot probe often, and each change of the terms costs a call.
+                opened_at = min(opened_at, now - view.period_s)
             self.ledger.renew_lease(
-                terms.create_renewal(len(state.joined_sequences), age_s, probe_count, work_stall_s)
+                terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count, work_stall_s)
             )
             await asyncio.sleep(STALL_SAMPLE_S)
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
@@ -315,7 +322,7 @@ class CoordinatorService:
             if result:
                 self.limiter.close_round()
             if RoundOpened in map(type, output.records):
-                self._update_limiter()
+                self._update_limiter(has_grant=True)
                 self.limiter.open_round()
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
@@ -387,11 +394,15 @@ class CoordinatorService:
                 max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * len(self.endpoint.connections))
             )
 
-    def _update_limiter(self) -> None:
+    def _update_limiter(self, has_grant: bool = False) -> None:
+        self._new_until *= not has_grant
         clinic_count = self.config.rounds.minimum_clinics
         with contextlib.suppress(RefusalError):
             clinic_count = max(len(self.ledger.get_known_state().joined_sequences), clinic_count)
-        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count, self.ledger.is_leading)
+        is_new = self._loop.time() < self._new_until
+        self.limiter.set_fleet_size(
+            clinic_count, 1 + self.ledger.standby_count, is_new or not self.ledger.is_leading
+        )
         if self._epoch:
             self.limiter.period_s = self._epoch[0].view.period_s
 

@@ -23,7 +23,7 @@ _REMAINDER_RATIO = 2
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
 # Of a round's grant: the probes of one deadline at the urgent rate, and one witness's probes of the lease.
-_URGENT_PROBE_SHARE, _LEASE_PROBE_SHARE = 0.15, 0.08
+_URGENT_PROBE_SHARE, _LEASE_PROBE_SHARE = 0.15, 0.05
 
 # One clinic's declared uplink must not stretch every deadline, and with it the probes, without limit.
 _MAX_UPLOAD_S = 1800.0

@@ -12,6 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
+from peermoe.transport.command_limit import CommandLimit
 from peermoe.transport.connection import Connection, Handler, Link
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import find_proxy
@@ -67,7 +68,7 @@ class Endpoint:
         self._source_host = source_host
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
-        self._unpaid_hosts: set[str] = set()
+        self.commands = CommandLimit(limiter) if limiter and not limiter.is_clinic else None
         self._handshakes = ConnectionLimit(_MAX_HANDSHAKE_COUNT)
         uplink_rate, downlink_rate = (
             link.uplink_mbps * BYTES_PER_MEGABIT,
@@ -251,20 +252,16 @@ class Endpoint:
                     return
                 connection = self._open_connection(stream, certificate)
                 await asyncio.shield(connection.greeted)
-                limiter = self.link.limiter
-                if connection.peer_protocol_version is None and limiter and not limiter.is_clinic:
-                    # `doctor` sends no greeting, and has no bucket.
-                    limiter.charge_command(HANDSHAKE_BYTES)
-                    self._unpaid_hosts.add(host)
+                if connection.peer_protocol_version is None and self.commands:
+                    # Only a node sends a greeting, and has paid for its handshake.
+                    self.commands.charge_handshake(connection.identity.key, host)
 
     async def _hold_unpaid_host(self, stream: TlsStream, host: str) -> None:
-        """Only an enrolled key can mark a host, and its handshakes wait only after many unpaid ones."""
-        if host in self._unpaid_hosts and self.link.limiter:
-            with contextlib.ExitStack() as cleanup:
-                cleanup.callback(stream.close)
-                await self.link.limiter.wait_for_command(is_urgent=True)
-                cleanup.pop_all()
-            self._unpaid_hosts.discard(host)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(stream.close)
+            if self.commands:
+                await self.commands.wait_before_handshake(host)
+            cleanup.pop_all()
 
     async def _greet_peer(self, address: str, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
         connection = self._open_connection(stream, certificate)

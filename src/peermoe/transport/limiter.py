@@ -16,12 +16,11 @@ from typing import Final, Protocol
 from peermoe.transport.frames import HEADER, Kind
 
 # Shares of the allowance: what the clinics' buckets gain in a period, and what they hold; what all
-# coordinators' buckets hold; a round's grant; and what commands may borrow, and gain in a period.
+# coordinators' buckets hold; and a round's grant. The rest of 3% is for `command_limit`.
 REFILL_SHARE: Final = 0.3
 _CLINIC_SHARE: Final = 0.11
 _COORDINATOR_SHARE: Final = 0.04
 ROUND_SHARE: Final = 0.52
-_COMMAND_SHARE, _COMMAND_REFILL_SHARE = 0.02, 0.01
 
 # IP-level bytes of both directions: a SYN and a RST; a ClientHello that gets no answer; and a whole
 # connection with its greetings and its close. From OpenSSL 3.5 on, each side adds a post-quantum key share.
@@ -36,8 +35,8 @@ _ETHERNET_SEGMENT_BYTES: Final = 1448
 
 # A bucket keeps this share of its capacity for reconnections and control frames, up to this much a clinic.
 _RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.6, 64 << 10
-# A standby's bucket holds the tokens of a handshake for each clinic, and of this many for itself.
-_STANDBY_HANDSHAKE_COUNT: Final = 3
+# A small bucket holds one transfer from each clinic, and this many for its own handshake.
+_SMALL_CHUNK_COUNT: Final = 8
 # Bulk data leaves this share of a round's grant to the control frames.
 _ROUND_CONTROL_SHARE: Final = 0.1
 # A longer queue of frames, such as a ledger backlog, has the priority of bulk data.
@@ -113,8 +112,6 @@ class ByteLimiter:
         self._refillable: dict[Account, None] = {}
         # The bytes that each peer has requested.
         self._requests: dict[Priority, dict[Account, int]] = {priority: {} for priority in Priority}
-        # What commands have used without tokens.
-        self._command_debt, self._repaid_at = 0.0, self._refilled_at
         self._waiters: dict[asyncio.Future[None], tuple[int, int]] = {}
         self._timer: asyncio.Handle | None = None
         self._is_dispatch_due = False
@@ -133,6 +130,15 @@ class ByteLimiter:
         return ROUND_SHARE * self._clinic_count * self._clinic_allowance_bytes
 
     @property
+    def is_refill_slow(self) -> bool:
+        """Whether an empty bucket needs over 10 s for the largest reserve."""
+        return 10 * self.refill_rate < _MAX_RESERVE_BYTES
+
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._accounts)
+
+    @property
     def has_low_clinic(self) -> bool:
         """Whether a clinic waits for this coordinator to refill its bucket."""
         return any(account.cost_factor == 1 for account in self._requests[Priority.REFILL])
@@ -148,12 +154,12 @@ class ByteLimiter:
         self.period_s, self._issued_at = period_s, -math.inf
         self._schedule_dispatch()
 
-    def set_fleet_size(self, clinic_count: int, coordinator_count: int, is_active: bool) -> None:
+    def set_fleet_size(self, clinic_count: int, coordinator_count: int, is_small: bool) -> None:
+        """A restart loses the bucket's tokens, so that of a standby or a new process `is_small`."""
         self._clinic_count = clinic_count
         self._capacity = _COORDINATOR_SHARE * clinic_count * self._clinic_allowance_bytes / coordinator_count
-        if not is_active:
-            # A restart loses the bucket's tokens, and a standby needs few.
-            self._capacity = min(self._capacity, (clinic_count + _STANDBY_HANDSHAKE_COUNT) * HANDSHAKE_BYTES)
+        if is_small:
+            self._capacity = min(self._capacity, (clinic_count + _SMALL_CHUNK_COUNT) * _MIN_CHUNK_BYTES)
         self._reserve = min(_RESERVE_SHARE * self._capacity, clinic_count * _MAX_RESERVE_BYTES)
         if self._refillable and self._needs_refill():
             self._schedule_dispatch()
@@ -174,9 +180,8 @@ class ByteLimiter:
         self._round_level = self._round_capacity = 0.0
         self._serve_requests(Priority.REFILL, 0)
         # A bucket that refills within seconds is not worth a frame.
-        is_refill_slow = 10 * self.refill_rate < _MAX_RESERVE_BYTES
         accounts = (
-            [account for account in self._accounts if account.cost_factor == 1] if is_refill_slow else []
+            [account for account in self._accounts if account.cost_factor == 1] if self.is_refill_slow else []
         )
         byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
         for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
@@ -228,28 +233,12 @@ class ByteLimiter:
         if byte_count < 0 or (self._refillable and self._needs_refill()):
             self._schedule_dispatch()
 
-    def charge_command(self, byte_count: int) -> None:
-        """Count the bytes of an enrolled client without a bucket, such as `doctor` or `invite`."""
-        self._repay_commands()
-        self._command_debt += byte_count
-        self._repay_commands()
-
-    async def wait_for_command(self, *, is_urgent: bool) -> None:
-        """Return once spare tokens have repaid enough of the earlier commands. Urgent ones need less."""
-        max_debt = _COMMAND_SHARE * self._clinic_count * self._clinic_allowance_bytes
-        while self._repay_commands() > max_debt * (1 if is_urgent else 0.5):
-            await asyncio.sleep(max(_WRITE_BYTES / self.refill_rate, 0.02))
-
-    def _repay_commands(self) -> float:
-        elapsed_s, self._repaid_at = self._loop.time() - self._repaid_at, self._loop.time()
-        # Without this rate, a coordinator that has no clinics would never serve another command.
-        rate = _COMMAND_REFILL_SHARE * self._clinic_count * self._clinic_allowance_bytes / self.period_s
-        debt = max(self._command_debt - elapsed_s * rate, 0)
-        if (byte_count := min(debt, self.count_spare_tokens())) > 0:
-            self._level, debt = self._level - byte_count, debt - byte_count
+    def withdraw_spare_tokens(self, max_bytes: float) -> float:
+        """Pay for bytes on other connections. Return the number of tokens taken."""
+        if (byte_count := max(min(max_bytes, self.count_spare_tokens()), 0)) > 0:
+            self._level -= byte_count
             self._schedule_dispatch()
-        self._command_debt = debt
-        return debt
+        return byte_count
 
     def _needs_refill(self) -> bool:
         """The gap below the reserve keeps two buckets from passing the same tokens back and forth.
@@ -263,8 +252,10 @@ class ByteLimiter:
         self._round_level += round_bytes
         self._add_tokens(byte_count - round_bytes)
 
-    def _add_tokens(self, byte_count: float, queued_bytes: int = 0) -> None:
-        self._level = max(self._level, min(self._level + byte_count, self._capacity + queued_bytes))
+    def _add_tokens(self, byte_count: float, is_capped: bool = True) -> None:
+        self._level = max(
+            self._level, min(self._level + byte_count, self._capacity if is_capped else math.inf)
+        )
         self._schedule_dispatch()
 
     def _refill_tokens(self) -> None:
@@ -291,6 +282,7 @@ class ByteLimiter:
         """Serve this node's senders, then its peers' requests, and then request what is still missing."""
         self._is_dispatch_due = False
         used_bytes = self._resume_senders(Priority.CONTROL, 0)
+        peer_count = max(len(self._accounts), self._clinic_count)
         urgent_bytes = max(
             (count for rank, count in self._waiters.values() if rank == URGENT_RANK), default=0
         )
@@ -300,12 +292,11 @@ class ByteLimiter:
         self._serve_requests(Priority.BULK, used_bytes)
         self._serve_requests(Priority.REFILL, used_bytes)
         for account in list(self._refillable) if self._needs_refill() else ():
-            account.request_tokens(Priority.REFILL, (self._capacity - self._level) / len(self._accounts))
-        is_urgent = self._blocked or self._requests[Priority.CONTROL] or urgent_bytes
-        if not self.is_clinic and is_urgent and self.is_depleted:
+            account.request_tokens(Priority.REFILL, (self._capacity - self._level) / peer_count)
+        if not self.is_clinic and (self._blocked or self._requests[Priority.CONTROL]) and self.is_depleted:
             # The clinics that no frame waits for give up to half of their reserves.
             for account in self._accounts:
-                account.request_tokens(Priority.BULK, self._reserve / 2 / len(self._accounts))
+                account.request_tokens(Priority.BULK, self._reserve / 2 / peer_count)
         if self._timer:
             self._timer.cancel()
         if self.is_clinic and (self._blocked or self._waiters or any(self._requests.values())):
@@ -355,7 +346,8 @@ class ByteLimiter:
                 return
             del requests[account]
             # The further chunk saves the next small frames a request.
-            byte_count = int(min(byte_count + _MIN_CHUNK_BYTES, available_bytes - _WRITE_BYTES))
+            byte_count = max(byte_count + _MIN_CHUNK_BYTES * (priority == Priority.CONTROL), _MIN_CHUNK_BYTES)
+            byte_count = int(min(byte_count, available_bytes - _WRITE_BYTES))
             if priority == Priority.REFILL:
                 self._level -= byte_count
             else:
@@ -511,8 +503,8 @@ class Account:
             elif self in limiter._blocked and self is not next(iter(limiter._blocked)):
                 # The peer has paid for this connection's frames, so they go first.
                 limiter._blocked = {self: None} | limiter._blocked
-            awaited_bytes = max((count for _, count in limiter._waiters.values()), default=0)
-            limiter._add_tokens(byte_count, awaited_bytes + (self in limiter._blocked) * self.estimate_cost())
+            # Tokens for a waiting sender may exceed the capacity. Only an empty bucket asks for them.
+            limiter._add_tokens(byte_count, is_capped=priority == Priority.REFILL)
 
     def _block_sender(self) -> None:
         if self._is_open:
