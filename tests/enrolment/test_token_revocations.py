@@ -122,3 +122,10 @@ def test_a_waiting_revocation_keeps_a_replacement_token(store, tmp_path, monkeyp
     synchronise_tokens(store, TokenIndex())
     assert store.find_token(secret.encode()) is None
     assert store.find_token(replacements[0].encode())
+
+
+def test_a_synchronisation_does_not_replace_an_unmounted_state_directory(store, tmp_path):
+    store.create_token("ehr", SCOPES)
+    shutil.rmtree(tmp_path / "state")
+    synchronise_tokens(store, TokenIndex())
+    assert not (tmp_path / "state").exists()

@@ -1,5 +1,6 @@
 """Lets `peermoe serve`, which has no ledger to ask, refuse the revoked tokens of a restored backup."""
 
+import contextlib
 import logging
 from collections.abc import Mapping
 from pathlib import Path
@@ -51,6 +52,9 @@ class ConfirmedTokenStore(TokenStore):
 
     def _write_tokens(self, previous: TokenSet, token_set: TokenSet) -> None:
         super()._write_tokens(previous, token_set)
+        if token_set.tokens.keys() - previous.tokens.keys():
+            with contextlib.suppress(OSError):
+                self._confirmed_file.parent.mkdir(mode=0o700)
         unconfirmed = previous.tokens.keys() - self._select_confirmed(previous.tokens).keys()
         self._write_digests({key: item for key, item in token_set.tokens.items() if key not in unconfirmed})
 
@@ -68,10 +72,12 @@ class ConfirmedTokenStore(TokenStore):
             return None
 
     def _write_digests(self, tokens: Mapping[str, Token]) -> None:
+        # A write would create a state directory in the place of one that is only unmounted.
+        if not self._confirmed_file.parent.is_dir():
+            return
         try:
-            self._confirmed_file.parent.mkdir(mode=0o700, exist_ok=True)
             replace_file(
                 self._confirmed_file, encode_json_file(_ConfirmedTokens(digests=sorted(tokens))), 0o644
             )
-        except (InputError, OSError) as error:
+        except InputError as error:
             logger.error("`peermoe serve` may refuse this clinic's new scoped tokens: %s", error)
