@@ -102,6 +102,14 @@ def test_encoder_learns_without_the_term_model(encoder_directory):
     assert np.mean(probabilities.argmax(axis=1) == [label for _, label in NOTES]) > 0.8
 
 
+def test_initial_head_classifies_before_any_training_and_stays_fixed(network, encoder_directory):
+    shared = train_network(encoder_directory, round_count=1).shared
+    experts = dict.fromkeys(range(64), network.model.create_initial_weights(0))
+    probabilities = predict_texts(create_trainer(network), [text for text, _ in NOTES], shared, experts)
+    assert np.mean(probabilities.argmax(axis=1) == [label for _, label in NOTES]) > 0.6
+    assert np.array_equal(shared["initial_head_weight"], network.shared["initial_head_weight"])
+
+
 def test_contributions_are_coordinates_on_each_experts_public_basis(network):
     deltas = train_round(create_trainer(network, NOTES * 5), 9, network.shared, network.export_experts())
     assert len(deltas) == 5
@@ -190,7 +198,7 @@ def test_signatures_and_scores_serve_the_matcher(network):
     assert signatures.keys() == trainer.count_usage(network.shared).keys() - {0}
     assert all(item.proxy and item.residual for item in signatures.values())
     expert = next(e for e in signatures if trainer.score_expert(e, network.shared, experts[e]).note_count)
-    wrong = {**experts[expert], "output_weight": -20 * experts[0]["output_weight"]}
+    wrong = {**experts[expert], "output_weight": -20 * network.shared["initial_head_weight"]}
     own, other = (trainer.score_expert(expert, network.shared, w).loss_sum for w in (experts[expert], wrong))
     assert own < other
 

@@ -18,7 +18,7 @@ from peermoe.model.transformer.weights import Expert, read_change
 _BATCH_LENGTH: Final = 16
 # Multiples of the learning rate. The coordinates' is for a basis with rows of unit length.
 _COORDINATE_RATE: Final = 25.0
-_HEAD_RATE: Final = 10.0
+_HEAD_RATE: Final = 3.5
 
 
 @dataclass(frozen=True)
@@ -27,6 +27,9 @@ class Examples:
     labels: Indices
     # The part of the logits that the encoder does not compute, of shape (labels, notes).
     offsets: Vector
+    # The weights of the centred features, of shape (labels, width).
+    head: Vector
+    feature_mean: Vector
 
 
 def project_expert(expert: Expert, bases: Mapping[str, Matrix]) -> dict[str, Vector]:
@@ -41,7 +44,6 @@ def project_expert(expert: Expert, bases: Mapping[str, Matrix]) -> dict[str, Vec
 def fine_tune_coordinates(
     encoder: Encoder,
     weights: LayerWeights,
-    head: Vector,
     bases: Mapping[str, Matrix],
     start: Tensors,
     examples: Examples,
@@ -50,7 +52,7 @@ def fine_tune_coordinates(
 ) -> dict[str, Vector]:
     """Make one pass with a new Adam optimiser, and return the change of the coordinates from `start`.
 
-    `start` is added to `weights` and `head`, and only its tensors are trained.
+    `start` is added to `weights` and `examples.head`, and only its tensors are trained.
     """
     changes = {name: torch.tensor(values, requires_grad=True) for name, values in start.items()}
     rates = dict.fromkeys(changes, 1.0) | dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), _HEAD_RATE)
@@ -71,7 +73,8 @@ def fine_tune_coordinates(
             [examples.states[row] for row in rows],
             LayerWeights({**weights.parameters, **vectors}, factors, weights.uses_bfloat16),
         )
-        logits = features @ (torch.tensor(head) + changes[HEAD_WEIGHT]).T + changes[HEAD_BIAS]
+        features = features - torch.tensor(examples.feature_mean)
+        logits = features @ (torch.tensor(examples.head) + changes[HEAD_WEIGHT]).T + changes[HEAD_BIAS]
         logits = logits + torch.tensor(examples.offsets[:, rows].T)
         optimiser.zero_grad()
         torch.nn.functional.cross_entropy(logits, torch.tensor(examples.labels[rows])).backward()  # type: ignore[no-untyped-call]

@@ -8,7 +8,8 @@ import torch
 
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
-from peermoe.model.protocol import ExpertLoader, Vector
+from peermoe.model.protocol import ExpertLoader, Tensors, Vector
+from peermoe.model.transformer import initial_head
 from peermoe.model.transformer.encoder import States
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
 from peermoe.model.transformer.terms import TermDesign
@@ -19,16 +20,21 @@ _ENCODER_SHARE: Final = np.float32(0.6)
 _TERM_SHARE: Final = np.float32(0.45)
 
 
-def compute_encoder_offsets(design: TermDesign, general: Expert) -> Vector:
-    """The encoder reads no numbers or codes of columns, so its logits include their terms."""
-    logits = design.select_terms(design.is_column_term).multiply_weights(general[TERM_WEIGHTS])
-    return np.asarray(logits + general[HEAD_BIAS][:, None], np.float32)
+def compose_encoder_head(design: TermDesign, shared: Tensors, general: Expert) -> tuple[Vector, Vector]:
+    """Return the weights of the centred features, and the rest of the logits, of shape (labels, notes).
+
+    The encoder reads no numbers or codes of columns, so its logits include their terms.
+    """
+    offsets = design.select_terms(design.is_column_term).multiply_weights(general[TERM_WEIGHTS])
+    offsets += (shared[initial_head.BIAS] + general[HEAD_BIAS])[:, None]
+    return shared[initial_head.WEIGHT] + general[HEAD_WEIGHT], offsets
 
 
-def compose_head(design: TermDesign, general: Expert, routed: Expert | None) -> tuple[Vector, Vector]:
-    """Return the weights of the features, and the rest of the logits, of shape (labels, notes)."""
-    head = _ENCODER_SHARE * general[HEAD_WEIGHT]
-    offsets = _ENCODER_SHARE * compute_encoder_offsets(design, general)
+def compose_head(
+    design: TermDesign, shared: Tensors, general: Expert, routed: Expert | None
+) -> tuple[Vector, Vector]:
+    """Like `compose_encoder_head`, for the whole model."""
+    head, offsets = (_ENCODER_SHARE * part for part in compose_encoder_head(design, shared, general))
     offsets += _TERM_SHARE * design.multiply_weights(general[TERM_WEIGHTS])
     return (head + routed[HEAD_WEIGHT], offsets + routed[HEAD_BIAS][:, None]) if routed else (head, offsets)
 
@@ -38,12 +44,13 @@ def compute_logits(
     states: Sequence[States],
     design: TermDesign,
     routes: Indices,
+    shared: Tensors,
     load_expert: ExpertLoader,
     uses_bfloat16: bool,
 ) -> tuple[Vector, Vector]:
-    """Return the logits without personal parts, of shape (labels, notes), and the features."""
+    """Return the logits without personal parts, of shape (labels, notes), and the centred features."""
     general = load_expert(GENERAL_EXPERT)
-    head, logits = compose_head(design, general, None)
+    head, logits = compose_head(design, shared, general, None)
     features = np.empty((len(routes), composer.encoder.width), np.float32)
     for expert in np.unique(routes).tolist():
         rows = np.flatnonzero(routes == expert)
@@ -53,6 +60,7 @@ def compute_logits(
             features[rows] = composer.encoder.compute_features(
                 [states[row] for row in rows.tolist()], weights
             ).numpy()
+        features[rows] -= shared[initial_head.FEATURE_MEAN]
         if routed:
             logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]
     return logits + head @ features.T, features

@@ -67,7 +67,6 @@ class LocalTraining:
         changes = fine_tune_coordinates(
             self._composer.encoder,
             self._composer.compose_weights(general, None, self._uses_bfloat16),
-            general[HEAD_WEIGHT],
             bases,
             start,
             examples,
@@ -83,11 +82,10 @@ class LocalTraining:
         expert: int,
         general: Expert,
         routed: Expert,
-        head: Vector,
         examples: Examples,
         generator: np.random.Generator,
     ) -> Delta:
-        """`head` and `examples.offsets` are the whole model's, so the expert fits what the others leave."""
+        """`examples` has the whole model's head and offsets, so the expert fits what the others leave."""
         bases = self._create_bases(expert, self._options.routed_rank)
         coordinates = project_expert(routed, bases)
         names = *bases, HEAD_WEIGHT, HEAD_BIAS
@@ -95,7 +93,6 @@ class LocalTraining:
         changes = fine_tune_coordinates(
             self._composer.encoder,
             self._composer.compose_weights(general, routed, self._uses_bfloat16),
-            head,
             bases,
             start,
             examples,

@@ -12,6 +12,7 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
 from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
+from peermoe.model.transformer import initial_head
 from peermoe.model.transformer.files import find_encoder_files
 from peermoe.model.transformer.options import (
     HEAD_BIAS,
@@ -63,7 +64,9 @@ def create_spec(
         name=MODEL_NAME,
         expert_shapes=encoder.shapes | head_shapes | {TERM_WEIGHTS: (label_count * bucket_count,)},
         # The gate reads only the label count from the built-in model's classifier.
-        shared_shapes=shared_shapes | {"linear": (label_count, 1)},
+        shared_shapes=shared_shapes
+        | {"linear": (label_count, 1)}
+        | initial_head.compute_shapes(label_count, encoder.width),
         update_rank=max(parsed.general_rank, parsed.routed_rank),
         experts_per_round=1 + parsed.routed_experts_per_round,
         options=msgspec.structs.asdict(parsed),

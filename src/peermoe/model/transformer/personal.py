@@ -14,7 +14,7 @@ from peermoe.model.protocol import Vector
 # Of the Gaussian priors. The head's is for centred features whose mean squared length is 1.
 _BIAS_PRECISION: Final = 2.0
 _HEAD_PRECISION: Final = 2.0
-# Per note. It leaves the experts enough of the residual to learn the network's label counts.
+# Further precision of `fit_bias`, per note.
 _TRAINING_BIAS_PRECISION: Final = 0.01
 _ITERATION_COUNT: Final = 8
 
@@ -38,7 +38,7 @@ def create_zero_parts(label_count: int, width: int) -> PersonalParts:
 def fit_bias(logits: Vector, labels: Indices) -> Vector:
     """Return the clinic's preference for each label, of shape (labels, 1).
 
-    Training adds it to the logits, so that clinics do not pull the experts towards their own label counts.
+    A routed expert trains with it, since its few authors would otherwise teach it their own label counts.
     """
     design = DenseDesign(np.ones((1, len(labels)), np.float32), np.eye(len(logits), dtype=np.float32))
     curvatures = np.bincount(labels, minlength=len(logits)).astype(np.float32)[:, None]

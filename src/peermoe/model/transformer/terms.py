@@ -68,9 +68,7 @@ def create_design(notes: RoutedNotes, rows: Indices, shared: Tensors) -> TermDes
     return TermDesign(terms, buckets, values.astype(np.float32), is_column_term, bucket_count)
 
 
-def compute_term_delta(
-    design: TermDesign, labels: Indices, weights: Vector, bias: Vector, shared: Tensors
-) -> Vector:
+def compute_term_delta(design: TermDesign, labels: Indices, weights: Vector, shared: Tensors) -> Vector:
     """Return one clinic's proximal step. Only terms of at least two of its notes are fitted."""
     prior = _PRIOR_PRECISION / max(float(shared["note_counts"][GENERAL_EXPERT]), len(labels))
     frequencies = shared["expert_frequencies"]
@@ -78,6 +76,6 @@ def compute_term_delta(
     rows = weights.reshape(-1, design.bucket_count)
     decay = -prior / precisions * rows
     trained = design.select_terms(find_repeated_terms(design.terms))
-    logits = design.multiply_weights(rows + decay) + bias
+    logits = design.multiply_weights(rows + decay)
     step = solve_logistic(trained, logits, labels, len(labels) * precisions, np.float32(0), _ITERATION_COUNT)
     return np.asarray(decay + step, np.float32).reshape(-1)

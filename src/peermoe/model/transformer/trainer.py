@@ -35,7 +35,7 @@ from peermoe.model.protocol import (
     Vector,
 )
 from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
-from peermoe.model.transformer import forward, personal
+from peermoe.model.transformer import forward, initial_head, personal
 from peermoe.model.transformer.activations import ActivationCache
 from peermoe.model.transformer.encoder import States, has_bfloat16_instructions
 from peermoe.model.transformer.fine_tuning import Examples
@@ -204,21 +204,21 @@ class TransformerTrainer(SamplingTrainer):
             _UNINFORMATIVE_LABEL_WEIGHT if detect_uninformative_labels(term_logits, labels[term_rows]) else 1
         )
         bias = personal.fit_bias(term_logits, labels[term_rows])
+        feature_mean = shared[initial_head.FEATURE_MEAN]
         for expert in experts:
             rows, generator = selected[expert], self._create_generator(round_number, expert)
             states, design = self._load_states(notes, rows), create_design(routed_notes, rows, shared)
             if expert == GENERAL_EXPERT:
-                examples = Examples(
-                    states, labels[rows], forward.compute_encoder_offsets(design, general) + bias
-                )
+                head, offsets = forward.compose_encoder_head(design, shared, general)
+                examples = Examples(states, labels[rows], offsets, head, feature_mean)
                 delta = self._training.train_general(round_number, shared, general, examples, generator)
                 delta[TERM_WEIGHTS] = compute_term_delta(
-                    term_design, labels[term_rows], general[TERM_WEIGHTS], bias, shared
+                    term_design, labels[term_rows], general[TERM_WEIGHTS], shared
                 )
             else:
-                head, offsets = forward.compose_head(design, general, routed := load_expert(expert))
-                examples = Examples(states, labels[rows], offsets + bias)
-                delta = self._training.train_routed(expert, general, routed, head, examples, generator)
+                head, offsets = forward.compose_head(design, shared, general, routed := load_expert(expert))
+                examples = Examples(states, labels[rows], offsets + bias, head, feature_mean)
+                delta = self._training.train_routed(expert, general, routed, examples, generator)
             yield ExpertUpdate(expert, delta, max(1, round(weight * len(rows))))
 
     def train_shared(
@@ -229,7 +229,15 @@ class TransformerTrainer(SamplingTrainer):
             return None
         tensors = build_update(parsed, rows, shared, shared["linear"], 1.0, self._input_options)
         tensors.pop("linear", None)
+        if initial_head.get_update_shapes(shared):
+            tensors |= self._sum_features(shared, load_expert)
         return SharedUpdate(tensors, parsed.total_count, {"row_count": len(rows)})
+
+    def _sum_features(self, shared: Tensors, load_expert: ExpertLoader) -> dict[str, Vector]:
+        """Before the initial head is fitted, the mean by which features are centred is zero."""
+        rows = self._select_personal_rows(self._notes)
+        _, features = self._compute_training_logits(rows, shared, load_expert)
+        return initial_head.sum_features(features, self._notes.parsed.labels[rows], len(self._spec.labels))
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._general = load_expert(GENERAL_EXPERT)
@@ -248,7 +256,7 @@ class TransformerTrainer(SamplingTrainer):
         routed, states = self._notes.parsed.get_routed(shared), self._load_states(self._notes, rows)
         design = create_design(routed, rows, shared)
         return forward.compute_logits(
-            self._composer, states, design, routed.routes[rows], load_expert, self._uses_bfloat16
+            self._composer, states, design, routed.routes[rows], shared, load_expert, self._uses_bfloat16
         )
 
     # Matching
@@ -302,7 +310,7 @@ class TransformerTrainer(SamplingTrainer):
             states = encoder.compute_states(encoder.tokenize_texts([batch.texts[row] for row in rows]), False)
             design = create_design(batch.routed, rows, shared)
             logits, features = forward.compute_logits(
-                self._composer, states, design, routes[rows], experts.__getitem__, False
+                self._composer, states, design, routes[rows], shared, experts.__getitem__, False
             )
             probabilities[rows] = compute_probabilities(
                 parts.correct_logits(logits, features, routes[rows])
