@@ -185,10 +185,10 @@ def test_personal_fit_follows_the_clinics_labels_and_leaves_a_copy_unchanged(net
         create_trainer(network, [(t, (i + 1) % 3) for t, i in NOTES] * 3),
         network.export_experts(),
     )
-    unfitted = trainer.copy_trainer()
+    unfitted, texts = trainer.copy_trainer(), [text for text, _ in NOTES[:9:3]]
     trainer.personalise_model(1, network.shared, experts.get)
-    assert predict_texts(trainer, TEXTS, network.shared, experts).argmax(axis=1).tolist() == [1, 2, 0]
-    assert predict_texts(unfitted, TEXTS, network.shared, experts).argmax(axis=1).tolist() == [0, 1, 2]
+    assert predict_texts(trainer, texts, network.shared, experts).argmax(axis=1).tolist() == [1, 2, 0]
+    assert predict_texts(unfitted, texts, network.shared, experts).argmax(axis=1).tolist() == [0, 1, 2]
 
 
 def test_signatures_and_scores_serve_the_matcher(network):
