@@ -5,7 +5,6 @@ import asyncio
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.ledger import records
 from tests.deterministic import durability, failover
-from tests.deterministic.http_nodes import Response
 from tests.deterministic.oracle import get_pin
 
 _RELEASE_NAMES = ("first", "second", "third")
@@ -28,14 +27,15 @@ class OperatorCommands:
         self._rollback_times = []
 
     async def call_coordinators(self, method, path, body=None):
-        """Try the machines in random order, so that a replaced coordinator is asked too."""
-        response = Response()
-        for node in self._random.sample(nodes := self._schedule.coordinators, len(nodes)):
+        """Try the machines in random order, so that a replaced coordinator is asked too, and retry a 503."""
+        nodes = self._schedule.coordinators
+        for node in self._random.sample(nodes, len(nodes)) * self._random.choice((1, 4)):
             timeout_s = self._random.choice((1.0, 90.0, 90.0))
             response = await node.send_request(method, path, body, timeout_s=timeout_s)
             self._oracle.counts[f"status_{response.status}"] += 1
             if response.status not in (0, 503):
                 break
+            await asyncio.sleep(self._random.expovariate(1 / 0.3))
         return response
 
     async def run_command(self, method, path, body, predicates):
