@@ -44,6 +44,8 @@ class OperatorOracle(Oracle):
         # name -> `Promotion.digests`
         self._releases = {}
         self._revoked_keys = set()
+        # The release that is promoted for all clinics, and those of them that no later promotion has named.
+        self._general_release, self._general_names = None, set()
         # The sequences of each round's close, and of each (expert, version).
         self._closing_sequences, self._version_sequences = {0: 1}, {}
 
@@ -101,7 +103,7 @@ class OperatorOracle(Oracle):
             case records.ClinicsMoved() if not self.revoked.issuperset(record.clinics):
                 assert self._get_time() <= self._rolled_back_at, f"{record} was proposed before a rollback"
             case records.ReleasePromoted():
-                for name in record.clinics or self._nodes:
+                for name in self._list_promoted_clinics(record):
                     self.promotions[name].append(
                         Promotion(sequence, record.name, self._releases[record.name])
                     )
@@ -125,6 +127,13 @@ class OperatorOracle(Oracle):
         self.facts.append(
             LedgerFacts(self._is_paused, round_number, frozenset(self._releases), frozenset(self.revoked))
         )
+
+    def _list_promoted_clinics(self, record):
+        """A promotion for some clinics also renumbers the general one of its release."""
+        if not record.clinics:
+            self._general_release, self._general_names = record.name, set(self._nodes)
+        self._general_names -= set(record.clinics)
+        return [*record.clinics, *(self._general_names if record.name == self._general_release else ())]
 
     def _count_checkpoints(self):
         promoted = {items[-1].release for items in self.promotions.values() if items}
