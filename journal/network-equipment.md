@@ -5,8 +5,8 @@
 | Fault | Cause | Change | Result |
 |---|---|---|---|
 | An unprivileged coordinator exited after five TCP health checks | Recent kernels refuse `SO_ATTACH_FILTER` without `CAP_NET_ADMIN` | The packet filters are deleted | No exit in 45 s of checks |
-| A balancer's health checks locked out its clinics | Reconnections were counted and blocked by IP address | Nothing is counted or blocked by address | After 720 checks, a restarted clinic is back in 2 s |
-| A proxy could not route by server name | The name's presence and letter case carried protocol state | Every handshake has the dialled name | |
+| A balancer's health checks locked out its clinics | Reconnections were counted and blocked by IP address | A client without a valid key is not counted or blocked | After 720 checks, a restarted clinic reconnects |
+| A proxy could not route by server name | The name's presence and letter case carried protocol state | Every handshake has the dialled name | See the trial below |
 | Behind a proxy, healthy holders stalled, and uploads repeated | The first hop's TCP acknowledgement was taken for delivery | See below | No stall at 3 Mbit/s; 1.05 times the bytes uploaded |
 | A cut-off clinic stayed cut off at a new address | Its peers redialled the old one, and it had no role that would name the new one | The coordinator sends the address to those that report it | |
 

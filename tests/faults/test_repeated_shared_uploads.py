@@ -3,7 +3,8 @@ import pytest
 from tests.support.cluster import COORDINATOR, LocalCluster
 from tests.support.rounds import run_round
 
-CLINIC_COUNT, EXPERT_BYTES, SHARED_BYTES = 5, 256 << 10, 2_400_000
+# A new network can have only slightly larger shared parts.
+CLINIC_COUNT, EXPERT_BYTES, SHARED_BYTES = 5, 256 << 10, 1_500_000
 MODEL_SOURCE = f"""
 import msgspec
 from peermoe.model import synthetic
@@ -19,7 +20,7 @@ def create_model(labels):
 def test_refused_shared_uploads_stay_within_the_allowance(tmp_path):
     (model_file := tmp_path / "large_shared.py").write_text(MODEL_SOURCE)
     # The disk limit is below SHARED_BYTES, so every holder refuses the upload.
-    arguments = "--model", f"{model_file}:create_model", "--disk-limit-mb", 2, "--round-interval", 3600
+    arguments = "--model", f"{model_file}:create_model", "--disk-limit-mb", 1.4, "--round-interval", 3600
     with LocalCluster(tmp_path, *arguments, clinic_count=CLINIC_COUNT) as cluster:
         cluster.wait_for_round(1)
         for number in range(1, 4):

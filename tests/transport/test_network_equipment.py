@@ -10,7 +10,9 @@ from unittest import mock
 
 import pytest
 
+from peermoe.cli.node_api import load_node_config
 from peermoe.config import split_address
+from peermoe.enrolment.client import connect_coordinator, create_node_context
 from peermoe.transport.connection import BulkData
 from peermoe.transport.inflows import Inflow
 from tests.support.cluster import COORDINATOR
@@ -62,6 +64,22 @@ def test_unprivileged_cluster_trains_through_one_port_of_a_load_balancer(tmp_pat
         assert not dropped_records
         for process in deployment.processes.values():
             assert "CapEff:\t0000000000000000" in Path(f"/proc/{process.pid}/status").read_text()
+
+
+def test_revoked_key_delays_no_other_client_at_its_address(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, *MODEL, clinic_count=4) as deployment:
+        deployment.start_founders(3)
+        name = deployment.clinic_names[-1]
+        deployment.join_clinic(name, deployment.invite_clinics(name)[name])
+        deployment.run_command(COORDINATOR, "revoke", name)
+        config = load_node_config(deployment.get_config_file(name))
+        address, context = config.coordinator_addresses[0], create_node_context(config.credentials)
+        for _ in range(200):
+            # One handshake for enrolment, and one as a node.
+            connect_coordinator(address, context, None).close()
+            with socket.create_connection(split_address(address), 30) as connection:
+                create_node_context(config.credentials).wrap_socket(connection).close()
+        deployment.run_command(deployment.clinic_names[0], "doctor")
 
 
 @pytest.mark.parametrize("role", ["coordinator", "clinic"])

@@ -237,11 +237,15 @@ class EnrolmentListener:
 
     @contextlib.asynccontextmanager
     async def _limit_command(self, stream: TlsStream, host: str) -> AsyncIterator[None]:
-        """A client without a certificate costs enrolled nodes nothing."""
-        if not (certificate := stream.get_transport_info()["ssl_object"].getpeercert()):
+        """A client without a certificate, or with a revoked one, costs enrolled nodes nothing."""
+        certificate = stream.get_transport_info()["ssl_object"].getpeercert()
+        if (
+            not certificate
+            or (key := tls.parse_peer_identity(certificate).key) in self._endpoint.revoked_keys
+        ):
             yield
             return
-        commands, key = self._endpoint.commands, tls.parse_peer_identity(certificate).key
+        commands = self._endpoint.commands
         assert commands
         commands.charge_handshake(key, host)
         await commands.wait_for_tokens(key, host)

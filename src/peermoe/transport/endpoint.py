@@ -252,7 +252,8 @@ class Endpoint:
                     return
                 connection = self._open_connection(stream, certificate)
                 await asyncio.shield(connection.greeted)
-                if connection.peer_protocol_version is None and self.commands:
+                is_member = connection.identity.key not in self.revoked_keys
+                if connection.peer_protocol_version is None and self.commands and is_member:
                     # Only a node sends a greeting, and has paid for its handshake.
                     self.commands.charge_handshake(connection.identity.key, host)
 
