@@ -21,6 +21,7 @@ SCOPES = frozenset([Scope.ADMIN])
 @pytest.fixture
 def store(tmp_path):
     (token_file := tmp_path / "token").write_text("secret")
+    (tmp_path / "state").mkdir()
     return ConfirmedTokenStore(token_file, tmp_path / "state")
 
 

@@ -9,6 +9,7 @@ import msgspec
 
 from peermoe.audit.chain import ChainVerifier, ChainViolationError
 from peermoe.ledger.batch import Batch
+from peermoe.ledger.losses import describe_loss
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
@@ -97,6 +98,8 @@ def audit_network(
             _check_holdings(state, extend_replay, list_blobs, repair_timeout_s, report)
     except ChainViolationError as error:
         report.violations.append(str(error))
+    if loss := verifier.state.losses.unaccepted:
+        report.violations.append(describe_loss(loss))
     report.batch_count, report.record_count = verifier.last_index, verifier.state.sequence
     report.snapshot_count, report.last_hash = verifier.snapshot_count, verifier.last_hash.hex()
     return report

@@ -15,6 +15,7 @@ from peermoe.cli.node_api import (
     ConfigOption,
     NodeApi,
     find_clinic,
+    find_coordinator,
     find_node,
 )
 from peermoe.errors import RefusalError
@@ -151,3 +152,9 @@ def leave_network(
         )
     else:
         typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
+
+
+def accept_loss(config: ConfigOption = None, cluster: ClusterOption = None) -> None:
+    """Continue without committed ledger records that no witness has any more. `status` names them."""
+    answer = find_coordinator(config, cluster).request_json("POST", "/v1/accept-loss", {})
+    typer.echo(f"Accepted that {answer['loss']}. Repeat those revocations and promotions.")

@@ -83,8 +83,8 @@ def revoke_nodes(
         # A closed enrolment port must not keep a stolen key valid.
         options = {"keep_contributions": keeps_contributions, "discard_copies": discards_copies}
         keyless_names = _revoke_keys(api, names, options)
-    if invited_names:
-        typer.echo(f"Withdrew the unused invitations of {', '.join(invited_names)}.")
+    if withdrawn_names := ", ".join(name for name in invited_names if name in keyless_names):
+        typer.echo(f"Withdrew the unused invitations of {withdrawn_names}.")
     if unknown_names := ", ".join(repr(name) for name in keyless_names if name not in invited_names):
         raise RefusalError(
             "unknown_node", f"no clinic or witness named {unknown_names} has an unrevoked key or was invited"

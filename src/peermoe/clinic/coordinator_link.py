@@ -17,6 +17,7 @@ from peermoe.clinic.report_delay import ReportDelay
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import TokenSet
+from peermoe.ledger.losses import Evidence
 from peermoe.protocol import link
 from peermoe.protocol.control import (
     ClinicMessage,
@@ -80,8 +81,10 @@ class CoordinatorLink:
     def report_delay_s(self) -> float:
         return self._report_delay.get_delay_s()
 
-    async def maintain_session(self, create_hello: Callable[[], Hello]) -> None:
-        self._create_hello = create_hello
+    async def maintain_session(
+        self, create_hello: Callable[[], Hello], create_evidence: Callable[[], Evidence] = Evidence
+    ) -> None:
+        self._create_hello, self._create_evidence = create_hello, create_evidence
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._retry_optional_messages())
             for address in dict.fromkeys(self._addresses):
@@ -215,7 +218,7 @@ class CoordinatorLink:
 
     async def _serve_connection(self, address: str, connection: Connection) -> None:
         self._connected_addresses[connection] = address
-        connection.send_notification(link.Connected())
+        connection.send_notification(link.Connected(self._create_evidence()))
         await self.dialer.wait_for_disconnect(
             connection, SILENCE_TIMEOUT_S, is_active=lambda: connection is self.connection
         )

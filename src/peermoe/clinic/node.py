@@ -36,6 +36,7 @@ from peermoe.data.exports import ExportDirectory
 from peermoe.data.schema import bind_columns
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.losses import Evidence
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.model.protocol import SHARED
@@ -44,7 +45,7 @@ from peermoe.protocol.byte_limits import compute_clinic_allowance, estimate_peri
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
-from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, BoundsRecorder
+from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, BoundsRecorder, VersionBounds
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint, Peer
@@ -167,6 +168,9 @@ class ClinicNode:
                 environment,
             )
         self.is_leaving = False
+        previous = bounds.previous or VersionBounds()
+        # The stored weights may be behind those that the previous process served.
+        self._seen_sequence, self._served_numbers = previous.approved_version or 0, previous.max_versions
         # Set until the first Welcome if the state directory names no network. Raises InputError.
         self.adopt_state: Callable[[bool], None] | None = None
         self.endpoint.handlers = {
@@ -189,7 +193,10 @@ class ClinicNode:
             case control.Assignment():
                 self._open_connections(peer for peers in message.holders.values() for peer in peers[:2])
                 self.author.handle_event(message)
-            case control.Receipt() | control.Holders() | control.Refusal():
+            case control.Receipt():
+                self._seen_sequence = max(self._seen_sequence, message.sequence)
+                self.author.handle_event(message)
+            case control.Holders() | control.Refusal():
                 self.author.handle_event(message)
             case control.Release():
                 context.store.release_pins(message.pins)
@@ -306,8 +313,23 @@ class ClinicNode:
                 legacy_versions=legacy_versions if self.adopt_state else None,
                 domain=config.domain,
                 has_training_notes=config.train and bool(self._health.health.note_count),
-            )
+                evidence=self._create_evidence(omits_known=True),
+            ),
+            self._create_evidence,
         )
+
+    def _create_evidence(self, omits_known: bool = False) -> Evidence:
+        """A state directory that is not adopted yet may be another network's."""
+        promotion = self.approved.served_promotion
+        sequences = (
+            self._seen_sequence,
+            self.context.link.joined_sequence or 0,
+            promotion.version if promotion else 0,
+        )
+        known = self.model.list_known_versions()
+        versions = {} if omits_known else {expert: number for expert, number in known.items() if number > 0}
+        versions |= {e: number for e, number in self._served_numbers.items() if number > known.get(e, 0)}
+        return Evidence() if self.adopt_state else Evidence(max(sequences), versions)
 
     def _list_held_blobs(self) -> list[control.Held]:
         """The adoption of a state directory discards the clinic's own contributions."""

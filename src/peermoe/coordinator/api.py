@@ -22,7 +22,8 @@ from peermoe.http_api.content import create_json_response, decode_body, decode_q
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.server import STATUS_BY_CODE, ApiServer
 from peermoe.http_api.tokens import Scope
-from peermoe.ledger.records import Record, encode_record_json
+from peermoe.ledger.losses import describe_loss
+from peermoe.ledger.records import LossAccepted, Record, encode_record_json
 from peermoe.protocol.reports import FleetView, RoundResult, Status
 
 _PAGE_BYTES = 256 << 10
@@ -73,6 +74,7 @@ class CoordinatorApi:
                 web.get("/v1/ledger/batches", self._get_batches),
                 web.get("/v1/rounds", self._get_rounds),
                 web.get("/v1/fleet", self._get_fleet),
+                web.post("/v1/accept-loss", self._accept_loss),
                 web.post("/v1/revocations", self._revoke_node),
                 *ReleaseApi(service).list_routes(),
                 *self.tokens.list_routes(),
@@ -177,6 +179,19 @@ class CoordinatorApi:
         fleet.under_replicated = fleet.under_replicated or subjects
         self.dashboard.add_alarms(self._monitor.build_status(), fleet)
         return create_json_response(fleet)
+
+    @Operation("Continue without the ledger records that the witnesses have lost")
+    async def _accept_loss(self, _: web.Request) -> web.Response:
+        ledger = self._service.ledger
+        if ledger.loss_gate.is_blocking and not ledger.find_leader():
+            loss = ledger.loss_gate.accept_loss()
+        elif unaccepted := (core := self._service.get_core()).view.state.losses.unaccepted:
+            loss = unaccepted
+            core.send_event(events.EnrolmentDecided([LossAccepted()]))
+            await self._service.wait_for_commit()
+        else:
+            raise RefusalError("not_found", "no clinic has reported a record that the ledger lacks")
+        return create_json_response({"loss": describe_loss(loss)})
 
     async def _record_revocation(self, body: _Revocation) -> Record:
         get_time = asyncio.get_running_loop().time

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from peermoe.coordinator.loss_gate import LossGate
 from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
@@ -16,8 +17,9 @@ _LINK_DECODER = msgspec.msgpack.Decoder(link.ClinicLinkMessage)
 class ClinicLinks:
     max_frame_bytes = 8 << 20
 
-    def __init__(self, describe_wait: Callable[[], str]) -> None:
+    def __init__(self, describe_wait: Callable[[], str], loss_gate: LossGate) -> None:
         self._describe_wait = describe_wait
+        self._loss_gate = loss_gate
         self._connections: dict[Connection, None] = {}
         self._sessions: Sessions | None = None
         self._epoch = 0
@@ -43,7 +45,8 @@ class ClinicLinks:
                 self._get_sessions().handle_notification(
                     connection, link.decompress_frame(frame, self.max_frame_bytes)
                 )
-            case link.Connected() if connection not in self._connections:
+            case link.Connected(evidence) if connection not in self._connections:
+                self._loss_gate.add_evidence(connection, evidence)
                 self._connections[connection] = None
                 connection.closed.add_done_callback(lambda _: self._connections.pop(connection))
                 if self._sessions:

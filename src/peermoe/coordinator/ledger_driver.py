@@ -14,6 +14,7 @@ import msgspec
 
 from peermoe.coordinator.archive import Archive, NumberedRecords
 from peermoe.coordinator.dashboard.mirror import HistoryMirror
+from peermoe.coordinator.loss_gate import LossGate
 from peermoe.coordinator.replica import Replica
 from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import FencedError, RefusalError
@@ -124,6 +125,7 @@ class LedgerDriver:
         self._tasks = tasks
         self._machine: Recovery | Replication | None = None
         self.changed = Signal()
+        self.loss_gate = LossGate(self.changed.notify_waiters)
         self._sent_times: dict[str, float] = {}
         # The start of the call that each witness has yet to answer.
         self._call_times: dict[Connection, float] = {}
@@ -248,6 +250,8 @@ class LedgerDriver:
     def _describe_election(self) -> str:
         if address := self.find_leader():
             return f"this coordinator is a standby; the active one is at {address}"
+        if self.loss_gate.is_blocking:
+            return self.loss_gate.describe_wait()
         needed = count_majority(len(self._witnesses)) + (not isinstance(self._machine, Replication))
         connected = ", ".join(sorted(self.connections.keys() - self.list_stalled_witnesses())) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
@@ -350,7 +354,7 @@ class LedgerDriver:
     async def start_epoch(self) -> LedgerState:
         """Wait until the lease expires. Then acquire an epoch, adopt the log, and return its state once
         the epoch's first record is committed."""
-        self._is_starting = True
+        self._is_starting, retry_delay_s = True, POLL_S
         while True:
             self._set_machine(None)
             self._replica = replica = Replica(self._archive, await self._archive.read_tail())
@@ -383,18 +387,39 @@ class LedgerDriver:
             if unenrolled := {voter for voter in self._recovery_voters if _is_other_key(state, *voter)}:
                 self._unenrolled_voters |= unenrolled
                 continue
+            if (loss_records := self.loss_gate.list_start_records(state)) is None:
+                await self._wait_for_newer_log(retry_delay_s)
+                retry_delay_s = min(4 * retry_delay_s, _MAX_RETRY_DELAY_S)
+                continue
             self._unenrolled_voters.clear()
             self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
-            record = EpochStarted(epoch=recovery.epoch, protocol_version=PROTOCOL_VERSION)
-            state.apply_record(record)
+            records = [EpochStarted(epoch=recovery.epoch, protocol_version=PROTOCOL_VERSION), *loss_records]
+            for record in records:
+                state.apply_record(record)
             with contextlib.suppress(FencedError):
-                await self.commit_records([record], state)
+                await self.commit_records(records, state)
                 self._endpoint.revoke_keys(state.revoked_keys)
                 self._is_starting, self._adopted_log = False, None
                 asyncio.get_running_loop().call_soon(self.on_epoch_start)
                 return state
+
+    async def _wait_for_newer_log(self, timeout_s: float) -> None:
+        """Another coordinator may also have extended the log since it was read, so this has a timeout."""
+        self._set_machine(None)
+        self._release_lease()
+        connections = set(self.connections.values())
+        await self.changed.wait_until(
+            lambda: (
+                not self.loss_gate.is_blocking
+                or self._votes.find_leader()
+                or not connections.issuperset(self.connections.values())
+            ),
+            timeout_s,
+        )
+        if self._votes.find_leader():
+            self.loss_gate.loss = None
 
     async def wait_until_fenced(self) -> None:
         await self.changed.wait_until(self._is_fenced)
@@ -475,11 +500,16 @@ class LedgerDriver:
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)
             self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
+            if self.loss_gate.loss:
+                # The first quorum to answer may omit the one witness that has the records.
+                recovery.quorum = max(recovery.quorum, self._count_answering())
             is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
             was_collecting = False
             while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
-                if was_collecting and recovery.is_collecting_promises and not self.is_throttled:
+                awaits_absent = self.loss_gate.loss and recovery.quorum > self._count_answering()
+                is_stuck = awaits_absent or (was_collecting and recovery.is_collecting_promises)
+                if is_stuck and not self.is_throttled:
                     break
                 was_collecting = recovery.is_collecting_promises and not self.is_throttled
             if recovery.adopted is not None:
@@ -488,6 +518,9 @@ class LedgerDriver:
             if recovery.epoch:
                 self._release_lease()
                 await asyncio.sleep(random.uniform(0, _CANDIDATE_DELAY_S))
+
+    def _count_answering(self) -> int:
+        return len(self.connections.keys() - self.list_stalled_witnesses())
 
     def _is_decided(self, recovery: Recovery | None, witness_count: int) -> bool:
         if not self._votes.is_leaderless or (recovery and recovery.adopted):

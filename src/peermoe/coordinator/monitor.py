@@ -8,6 +8,7 @@ from peermoe.coordinator.archive import NumberedRecords
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.losses import describe_loss
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
@@ -132,6 +133,7 @@ class Monitor:
             under_replicated_count=view.count_under_replicated() + len(service.list_ledger_gaps()),
             lost_count=len(view.list_lost()),
             destroyed=view.list_destroyed()[:_MAX_DESTROYED_COUNT],
+            ledger_loss=describe_loss(loss) if (loss := state.losses.unaccepted) else "",
             retention_limit=state.retention_limit,
             full_model_exchange_bytes=view.clinic_count * self._exchange_bytes,
             allowance_bytes=view.allowance_bytes,

@@ -111,7 +111,7 @@ class CoordinatorService:
         self._epoch: tuple[CoreDriver, Sessions] | None = None
         self.meter = ByteMeter()
         self.endpoint.start_listening(config.listen_address, self.meter)
-        self._clinic_links = ClinicLinks(self.ledger.describe_wait)
+        self._clinic_links = ClinicLinks(self.ledger.describe_wait, self.ledger.loss_gate)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0

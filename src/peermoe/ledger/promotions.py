@@ -7,7 +7,7 @@ import msgspec
 
 class Promotion(msgspec.Struct, frozen=True, array_like=True):
     release: str
-    # The sequence of its record. It exceeds every earlier version number of both channels.
+    # Its record's sequence plus `LossIndex.promotion_offset`, so above all earlier versions.
     version: int
 
 
@@ -41,6 +41,22 @@ class PromotionIndex(msgspec.Struct):
                 self.default = promotion
         else:
             self.default, self.by_clinic = promotion, {}
+
+    def renumber_promotions(self, first_version: int) -> int:
+        """Keep their order and their adopted models, and return the highest version that is now used."""
+        adopted = (adoption.promotion for adoption in self.adoptions.values())
+        old = sorted({item.version for item in (self.default, *self.by_clinic.values(), *adopted) if item})
+
+        def renumber(promotion: Promotion) -> Promotion:
+            return Promotion(promotion.release, first_version + old.index(promotion.version))
+
+        self.default = self.default and renumber(self.default)
+        self.by_clinic = {name: renumber(item) for name, item in self.by_clinic.items()}
+        self.adoptions = {
+            name: Adoption(renumber(item.promotion), item.model_digest)
+            for name, item in self.adoptions.items()
+        }
+        return first_version + len(old) - 1
 
     def is_promoted(self, release: str, clinics: Collection[str]) -> bool:
         promotions = (self.default, *map(self.by_clinic.get, clinics))

@@ -63,6 +63,22 @@ class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
     protocol_version: int | None = None
 
 
+class RecordsLost(_Record, frozen=True, kw_only=True, tag="records_lost"):
+    """Clinics have seen committed records that this ledger lacks, because its witnesses were stale."""
+
+    kept_sequence: int
+    # A lower bound of the lost ledger's end.
+    seen_sequence: int
+    # expert -> its last number in this ledger, and the highest that a clinic has seen
+    versions: dict[int, tuple[int, int]]
+    # Some of those clinics.
+    clinics: tuple[str, ...]
+
+
+class LossAccepted(_Record, frozen=True, kw_only=True, tag="loss_accepted"):
+    """The operator has accepted every earlier `RecordsLost`."""
+
+
 class NodeEnrolled(_Record, frozen=True, kw_only=True, tag="node_enrolled"):
     name: str
     role: str
@@ -382,6 +398,8 @@ class PromotionAdopted(_Record, frozen=True, kw_only=True, tag="promotion_adopte
 Record = (
     NetworkCreated
     | EpochStarted
+    | RecordsLost
+    | LossAccepted
     | NodeEnrolled
     | NodeRevoked
     | InvitationsChanged

@@ -15,6 +15,7 @@ from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.example_counts import ExampleCountIndex
 from peermoe.ledger.invitations import InvitationIndex
 from peermoe.ledger.legacy import LegacyIndex
+from peermoe.ledger.losses import LossIndex
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
 from peermoe.ledger.records import BlobDigestMixin, Record, format_contribution_id
@@ -124,6 +125,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     # By expert, for those that have had a deferred remainder.
     remainders: dict[int, RemainderIndex] = {}
     releases: ReleaseIndex = msgspec.field(default_factory=ReleaseIndex)
+    losses: LossIndex = msgspec.field(default_factory=LossIndex)
     promotions: PromotionIndex = msgspec.field(default_factory=PromotionIndex)
     legacy: LegacyIndex = msgspec.field(default_factory=LegacyIndex)
 
@@ -321,7 +323,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
                     self._prune_remainders(expert)
             case records.ReleasePromoted():
                 _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
-                self.promotions.add_promotion(Promotion(record.name, self.sequence + 1), record.clinics)
+                version = self.sequence + 1 + self.losses.promotion_offset
+                self.promotions.add_promotion(Promotion(record.name, version), record.clinics)
             case records.PromotionAdopted():
                 self._adopt_promotion(record)
             case records.ReleaseHoldersChanged():
@@ -378,6 +381,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.epoch = record.epoch
                 if record.protocol_version and not self.legacy.is_upgraded:
                     self._record_upgrade()
+            case records.RecordsLost():
+                self._record_loss(record)
+            case records.LossAccepted():
+                self.losses.unaccepted = None
             case records.NetworkCreated():
                 _check_rule(False, "the network already exists", record)
         self.sequence += 1
@@ -398,6 +405,18 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 copies = {(expert, version.remainder_digest, holder) for holder in version.holders}
                 if not copies <= held_copies:
                     version.remainder_digest, version.remainder_size = None, 0
+
+    def _record_loss(self, record: records.RecordsLost) -> None:
+        """Every later version, of both channels, gets a number that no clinic has seen."""
+        losses = self.losses
+        _check_rule(record.versions.keys() <= self.versions.keys(), "an expert does not exist", record)
+        for expert, (_, number) in record.versions.items():
+            losses.served_numbers[expert] = max(number, losses.served_numbers.get(expert, 0))
+            self.last_numbers[expert] = max(number, self.last_numbers[expert])
+            self.pruned_sequences[expert] = self.sequence
+        losses.seen_sequence, losses.unaccepted = max(record.seen_sequence, losses.seen_sequence), record
+        used = max(self.sequence + losses.promotion_offset, losses.seen_sequence, *self.last_numbers.values())
+        losses.promotion_offset = self.promotions.renumber_promotions(used + 1) - self.sequence
 
     def _add_key(self, role: str, name: str, key: str) -> None:
         _check_rule(key not in self.revoked_keys, "the key is revoked", name)

@@ -15,6 +15,7 @@ from peermoe.blobs.plan import Plan, SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address, DomainName
 from peermoe.data.exports import ExportProblem
+from peermoe.ledger.losses import Evidence
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import BlobDigestMixin
 from peermoe.matching.protocol import MatchReport, SignatureRequest
@@ -78,6 +79,8 @@ class Hello(_Message, frozen=True):
     # `Health` states it too, but follows the Welcome, which the clinic may never receive.
     has_training_notes: bool = False
     domain: DomainName | None = None
+    # Without the numbers that `versions` has.
+    evidence: Evidence = Evidence()
 
 
 class Lost(_Message, frozen=True):

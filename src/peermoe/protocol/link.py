@@ -7,6 +7,7 @@ import msgspec
 import zstandard
 
 from peermoe.http_api.tokens import TokenSet
+from peermoe.ledger.losses import Evidence
 
 
 class _LinkMessage(msgspec.Struct, frozen=True, tag=True):
@@ -15,6 +16,8 @@ class _LinkMessage(msgspec.Struct, frozen=True, tag=True):
 
 class Connected(_LinkMessage, frozen=True):
     """A clinic's first message. Answered with `Active` once this coordinator has an epoch."""
+
+    evidence: Evidence = Evidence()
 
 
 class Active(_LinkMessage, frozen=True):

@@ -97,6 +97,8 @@ class Status(msgspec.Struct, kw_only=True):
     lost_count: int = 0
     # Some of those that are heads, unmerged contributions or versions of a named release.
     destroyed: list[str] = []
+    # Describes the ledger records that a recovery has lost, until the operator accepts that.
+    ledger_loss: str = ""
     # The merges that a rollback can undo, if the clinics' disk limits have reduced them.
     retention_limit: int | None = None
     full_model_exchange_bytes: int

@@ -14,6 +14,7 @@ from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.losses import Evidence, find_loss
 from peermoe.ledger.records import (
     ClinicExcluded,
     ClinicJoined,
@@ -217,6 +218,7 @@ class CoordinatorMachine:
         self._check_experts(held.pin.expert for held in hello.held)
         self._disconnect_clinic(name)
         context = self._context
+        self._record_loss(name, hello)
         context.outbox.discard_messages(name)
         context.holdings.forget_clinic(name)
         self._scheduler.moves.forget_downloads(name)
@@ -238,7 +240,10 @@ class CoordinatorMachine:
         clinic_count = max(len(state.keys["clinic"]), self._minimum_clinic_count)
         welcome = control.Welcome(
             state.joined_sequences[name],
-            state.list_head_numbers(name),
+            {
+                expert: max(number, state.losses.get_min_number(expert))
+                for expert, number in state.list_head_numbers(name).items()
+            },
             sorted(state.revoked_keys),
             self.view.period_s,
             sorted(state.followed.get(name, ())),
@@ -261,6 +266,20 @@ class CoordinatorMachine:
         recorded = state.trainers.get(name, name in state.trainers_without_notes or None)
         if has_work != recorded and name in state.joined_sequences:
             self._context.outbox.append_record(TrainersChanged(trainers={name: has_work}))
+
+    def _record_loss(self, name: str, hello: control.Hello) -> None:
+        """A clinic that was absent at the epoch's start may still prove that records were lost."""
+        state = self._state
+        # After a loss, a number below the expert's last may have been on the clinic's own lineage.
+        numbers = state.last_numbers
+        if state.losses.served_numbers:
+            heads = state.list_head_numbers(name).items()
+            numbers = {expert: max(head, state.losses.get_min_number(expert) - 1) for expert, head in heads}
+        versions = hello.versions | hello.evidence.versions if hello.legacy_versions is None else {}
+        evidence = Evidence(hello.evidence.sequence, versions)
+        if record := find_loss(state.sequence, numbers, state.losses, {name: evidence}):
+            self._context.outbox.append_record(record)
+            promotions.send_approvals(self._context)
 
     def _disconnect_clinic(self, name: str) -> None:
         if member := self._fleet.members.get(name):

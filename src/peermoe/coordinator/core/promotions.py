@@ -44,13 +44,18 @@ def promote_release(
         name=name, clinics=tuple(sorted({*clinics, *renumbered})), renumbered_clinics=tuple(renumbered)
     )
     context.outbox.append_record(record)
-    version = context.state.sequence
+    version = context.state.sequence + context.state.losses.promotion_offset
     for clinic, previous in renumbered.items():
         if (adoption := index.adoptions.get(clinic)) and adoption.promotion == previous:
             context.outbox.append_record(
                 PromotionAdopted(clinic=clinic, version=version, model_digest=adoption.model_digest)
             )
     for clinic in record.clinics or context.fleet.members:
+        _send_approval(context, clinic)
+
+
+def send_approvals(context: Context) -> None:
+    for clinic in context.fleet.members:
         _send_approval(context, clinic)
 
 

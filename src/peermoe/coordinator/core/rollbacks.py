@@ -137,11 +137,16 @@ def roll_back_to_release(
 
 
 def replace_lost_heads(context: Context, repairer: Repairer, merging_lineages: Collection[int]) -> None:
-    """Continue each lineage whose head has no copy from its newest weights that have one."""
+    """Continue each lineage whose head has no copy, or was lost with the ledger's last records, from its
+    newest weights that have one."""
     state = context.state
-    for lineage in repairer.list_lost_heads():
-        # The coordinator has a copy of the shared parts, and the frozen tensors have one version.
-        if lineage < 0 or lineage in merging_lineages:
+    # The coordinator has a copy of the shared parts, and the frozen tensors have one version.
+    lineages = {lineage for lineage in repairer.list_lost_heads() if lineage >= 0}
+    for lineage, chain in state.lineages.items() if state.losses.served_numbers else ():
+        if state.get_head(lineage).number < state.losses.get_min_number(chain.expert):
+            lineages.add(lineage)
+    for lineage in sorted(lineages):
+        if lineage in merging_lineages:
             continue
         retained = reversed(state.list_retained_versions(lineage))
         target = next((item for item in retained if not repairer.replicas.is_lost(lineage, item)), None)

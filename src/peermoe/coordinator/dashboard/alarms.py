@@ -24,6 +24,11 @@ def describe_alarm(
     live_reports: Iterable[Health],
 ) -> str:
     """Return an empty string unless an operator must act. `hosts` maps a witness to its clinic."""
+    if status.ledger_loss:
+        return (
+            f"The ledger was recovered from stale witnesses: {status.ledger_loss}. Repeat those revocations "
+            "and promotions, and run `peermoe accept-loss`."
+        )
     if 2 * len(absent_witnesses) >= status.witness_count:
         return (
             f"Training has stopped: the ledger has lost {len(absent_witnesses)} of {status.witness_count} "
