@@ -262,7 +262,11 @@ class WitnessConnection:
 def create_driver(directory, genesis, tasks, get_time=lambda: 0.0):
     archive = Archive(directory, create_genesis_batch(genesis), tasks)
     return ledger_driver.LedgerDriver(
-        genesis, archive, SimpleNamespace(revoke_keys=lambda _: None), tasks, get_time
+        genesis,
+        archive,
+        SimpleNamespace(revoke_keys=lambda _: None, link=SimpleNamespace(limiter=None)),
+        tasks,
+        get_time,
     )
 
 
