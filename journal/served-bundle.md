@@ -42,6 +42,13 @@ notes throughout. Before is the parent of c1a7f9a, and after is c1a7f9a; they ra
 
 The round time now includes the fit, which used to follow it. That is most visible with PyTorch, whose fit is 8 passes.
 
+Another tester measured `neural`'s back-to-back p99 on idle cores, and it rose from 5.5 to 6.6 s. Reporting a round before its fit would undo that, but the report would be false.
+
+| 64 experts of 20 MB, one run each | Peak memory of the queried clinic's main process, before and after | `predict` p99, before and after |
+|---|---|---|
+| `neural` | 530 and 498 MB | 957 and 37 ms |
+| A custom model with dense reads, whose fit fails, so that its bundle is 8 versions behind | 543 and 593 MB | 156 and 562 ms, because the replaced packages are read from their files |
+
 **Wrong guess.** I expected one fit a round. PyTorch made two: one for the first heads, and one for those that arrived just after it had started. A fit that takes over 1 s now
 waits until no version has arrived for a fifth of its duration, for at most its duration, and not at all if a request needs it. The last row shows that change alone.
 
