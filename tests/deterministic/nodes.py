@@ -139,7 +139,7 @@ class Clinic(Node):
         super().start_process(images, downtime_s)
 
     def _handle_step(self):
-        self.observer.check_versions(self.name, self.service.model)
+        self.observer.check_versions(self.name, self.service.latest)
 
     def get_witness_reply(self):
         return Witness(self.process.disk.open_database("witness.sqlite")).handle_request(Promise(0, ""))

@@ -27,7 +27,7 @@ class Observer:
         self._oracle = schedule.oracle
         # round -> the ephemeral keys of the updates in its unmasked sum
         self._unmasked_sets = {}
-        # (clinic, expert) -> the model of its process, and the version that `check_versions` last saw there
+        # (clinic, expert) -> the channel of its process, and the version that `check_versions` last saw there
         self._read_versions = {}
 
     def record_blob(self, digest, content):
@@ -39,12 +39,12 @@ class Observer:
     def get_blob(self, digest):
         return self._schedule.blobs[digest]
 
-    def check_versions(self, name, model):
+    def check_versions(self, name, latest):
         """With `reads_every_version`, read each version as soon as the clinic offers it."""
-        for expert in model.experts if self._schedule.variant.reads_every_version else ():
-            if self._read_versions.get((name, expert)) != (current := (model, model.get_version(expert))):
+        for expert, served in latest.versions.items() if self._schedule.variant.reads_every_version else ():
+            if self._read_versions.get((name, expert)) != (current := (latest, served.version)):
                 self._read_versions[name, expert] = current
-                is_read = self._schedule.read_expert(name, model, expert) is not None
+                is_read = self._schedule.read_expert(name, latest, expert) is not None
                 self._oracle.counts["immediate_reads"] += is_read
 
     def check_batch(self, batch):
@@ -81,7 +81,11 @@ class Observer:
             # A read applies the pending steps, so some updates must go unread. Others are read mid-download.
             while generator.random() < 0.5:
                 asyncio.get_running_loop().call_later(
-                    generator.expovariate(1 / 0.05), self._schedule.read_expert, name, node.model, head.expert
+                    generator.expovariate(1 / 0.05),
+                    self._schedule.read_expert,
+                    name,
+                    node.latest,
+                    head.expert,
                 )
 
 

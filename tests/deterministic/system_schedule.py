@@ -147,11 +147,11 @@ class SystemSchedule:
         # The clinic whose loss is not yet repaired, and a predicate that tells when the ledger knows of it.
         self._loss = None
 
-    def read_expert(self, name, model, expert):
-        """Return the served version's number, or None."""
-        if model.get_version(expert) < 0:
+    def read_expert(self, name, latest, expert):
+        """Return the number of the version that the channel `latest` serves, or None."""
+        if (served := latest.versions.get(expert)) is None:
             return None
-        self.oracle.check_served(name, expert, served := model.load_version(expert))
+        self.oracle.check_served(name, expert, served)
         return served.version
 
     def list_nodes(self):
@@ -367,7 +367,7 @@ class SystemSchedule:
                 return f"{node.service.author.core.submissions[0].declaration} of {node.name} has no answer"
             for expert in self.genesis.initial_digests:
                 head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))
-                if self.read_expert(node.name, node.service.model, expert) != head[0]:
+                if self.read_expert(node.name, node.service.latest, expert) != head[0]:
                     return f"{node.name} does not serve version {head[0]} of expert {expert}"
         return None
 
