@@ -86,7 +86,7 @@ def measure_wipe_loop(
         clinics = sorted(network.clinics.values(), key=lambda node: not node.config.witness)
         images = {node: {} for node in network.coordinators if not keeps_disks}
         images |= {node: node.copy_disk() for node in clinics[:restored_count]}
-        ends_at, durations_s = started_at + interval_s, []
+        ends_at, durations_s = max(started_at + interval_s, world.now + 0.1 * interval_s), []
         while world.now < ends_at:
             for node in network.list_nodes() if restarts_all else images:
                 current_images = node.stop_process()

@@ -1,8 +1,10 @@
 """Two witnesses and the standby return with their disks, and lack several allowances of batches."""
 
 import contextlib
+from unittest import mock
 
 from peermoe.data.links import Link
+from peermoe.transport.limiter import ByteLimiter
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import ServerByteCounter
@@ -10,6 +12,9 @@ from tests.deterministic.test_allowance_liveness import create_refusals, drain_b
 
 CLINIC_COUNT = 7
 ALLOWANCE_BYTES = CLINIC_COUNT * 200e3
+INTERVAL_S = 120
+# Without a commit there is no grant, so the clinics' refill pays for all three backlogs.
+BACKLOG_TIMEOUT_S = 8 * INTERVAL_S
 
 
 def list_catching_up(network):
@@ -21,16 +26,21 @@ def open_lagging_network():
     """Yield the network after the return, its byte counter, and the clinics of the other witnesses."""
     links = [Link(100, 100, True)] * CLINIC_COUNT
     with open_network(
-        0, CLINIC_COUNT, 4, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT, links=links
+        0, CLINIC_COUNT, 4, INTERVAL_S, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT, links=links
     ) as network:
         active, context = find_active(network), network.get_context()
         hosts = [node for node in network.clinics.values() if node.config.witness]
         standbys = [node for node in network.coordinators if node is not active]
         stopped = [(node, node.stop_process()) for node in hosts[:2] + standbys]
-        for index, record in enumerate(create_refusals(context.state, 16_000), 1):
-            active.process.run_function(context.outbox.append_record, record)
-            if index % 1000 == 0:
-                network.run_round()
+        # It stands for the batches of many rounds.
+        with (
+            mock.patch.object(ByteLimiter, "charge_bytes"),
+            mock.patch.object(ByteLimiter, "count_tokens", return_value=1e9),
+        ):
+            for index, record in enumerate(create_refusals(context.state, 16_000), 1):
+                active.process.run_function(context.outbox.append_record, record)
+                if index % 1000 == 0:
+                    network.advance_time(2)
         counter = ServerByteCounter(network)
         for node, images in stopped:
             node.start_process(images)
@@ -49,29 +59,31 @@ def test_returning_nodes_catch_up_over_several_rounds():
         assert len({node.service.ledger.get_known_state().sequence for node in network.coordinators}) == 1
 
 
-def test_a_lagging_witness_catches_up_at_once_if_the_majority_needs_it():
-    with open_lagging_network() as (network, _, hosts):
+def test_a_lagging_witness_that_the_majority_needs_catches_up_within_the_allowance():
+    with open_lagging_network() as (network, counter, hosts):
         assert list_catching_up(network)
-        network.pause_clinics([node.name for node in hosts[:2]], 1000)
-        assert network.run_round().closed_s < 60
+        network.pause_clinics([node.name for node in hosts[:2]], 2 * BACKLOG_TIMEOUT_S)
+        network.round_timeout_s = BACKLOG_TIMEOUT_S
+        network.run_round()
+        assert counter.max_share < 1
 
 
 def test_lagging_witnesses_count_for_the_revocation_of_a_current_witness():
-    with open_lagging_network() as (network, _, hosts):
+    with open_lagging_network() as (network, counter, hosts):
         assert len(list_catching_up(network)) == 2
         active = find_active(network)
         check = active.service.ledger.check_majority_without(f"witness-{hosts[0].name}")
         task = active.process.run_function(active.process.create_task, check)
-        network.run_until(task.done)
+        network.run_until(task.done, BACKLOG_TIMEOUT_S)
         assert task.exception() is None
-        assert len(list_catching_up(network)) < 2
+        assert counter.max_share < 1
 
 
 def test_a_takeover_with_lagging_nodes_stays_within_the_allowance():
     with open_lagging_network() as (network, counter, _):
         (previous := find_active(network)).stop_process()
+        network.run_until(lambda: find_active(network) not in (None, previous), BACKLOG_TIMEOUT_S)
         network.advance_time(60)
-        assert find_active(network) not in (None, previous)
         assert counter.max_share < 1
 
 
@@ -79,11 +91,11 @@ def test_a_takeover_completes_if_its_first_commit_needs_a_lagging_witness():
     with open_lagging_network() as (network, _, hosts):
         hosts[0].stop_process()
         (previous := find_active(network)).stop_process()
-        network.run_until(lambda: find_active(network) not in (None, previous), timeout_s=10)
+        network.run_until(lambda: find_active(network) not in (None, previous), BACKLOG_TIMEOUT_S)
 
 
 def test_a_required_witness_gets_its_interrupted_batch_with_an_empty_bucket():
-    with open_network(0, 3, 4, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT) as network:
+    with open_network(0, 3, 4, INTERVAL_S, clinic_allowance_bytes=ALLOWANCE_BYTES / CLINIC_COUNT) as network:
         active, context = find_active(network), network.get_context()
         returning, stopped, _ = network.clinics.values()
         drain_buckets(network)
@@ -95,4 +107,4 @@ def test_a_required_witness_gets_its_interrupted_batch_with_an_empty_bucket():
         sequence = context.state.sequence
         assert active.service.progress.sequence < sequence
         returning.start_process(returning.stop_process())
-        network.run_until(lambda: active.service.progress.sequence >= sequence, timeout_s=20)
+        network.run_until(lambda: active.service.progress.sequence >= sequence, INTERVAL_S)

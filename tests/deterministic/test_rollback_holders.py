@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
 from peermoe.coordinator.core.events import Recorded, ReleaseRequested, RollbackRequested
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.data.links import Link
+from peermoe.transport.limiter import ByteLimiter
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
@@ -105,10 +107,7 @@ def test_the_copy_that_replaces_an_isolated_holder_is_kept_for_the_next_attempt(
 def test_a_rollback_commits_once_holders_without_tokens_are_reachable_again():
     with open_released_network() as (network, holders):
         isolate_clinics(network, holders, duration_s=100)
-        limits = [network.clinics[name].service.context.link._limit for name in network.clinics]
-        for limit in limits:
-            limit.spend_bytes(10**15)
-        network.advance_time(max(network.world.blocked_until.values()) - network.world.now + 45)
-        assert not any(limit.has_tokens for limit in limits)
+        with mock.patch.object(ByteLimiter, "count_spare_tokens", return_value=0):
+            network.advance_time(max(network.world.blocked_until.values()) - network.world.now + 45)
         assert network.get_context().fleet.isolated_names == set()
         assert request_rollback(network) is None

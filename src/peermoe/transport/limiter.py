@@ -34,7 +34,7 @@ PROBE_BYTES: Final = 2 * (HEADER.size + _WRITE_BYTES)
 _ETHERNET_SEGMENT_BYTES: Final = 1448
 
 # A bucket keeps this share of its capacity for reconnections and control frames, up to this much a clinic.
-_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.6, 64 << 10
+_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.45, 64 << 10
 # A small bucket holds one transfer from each clinic, and this many for its own handshake.
 _SMALL_CHUNK_COUNT: Final = 8
 # Bulk data leaves this share of a round's grant to the control frames.
@@ -180,9 +180,7 @@ class ByteLimiter:
         self._round_level = self._round_capacity = 0.0
         self._serve_requests(Priority.REFILL, 0)
         # A bucket that refills within seconds is not worth a frame.
-        accounts = (
-            [account for account in self._accounts if account.cost_factor == 1] if self.is_refill_slow else []
-        )
+        accounts = self._list_clinic_accounts() if self.is_refill_slow else []
         byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
         for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
             account.send_tokens(Priority.PAYMENT, byte_count)
@@ -240,6 +238,9 @@ class ByteLimiter:
             self._schedule_dispatch()
         return byte_count
 
+    def _list_clinic_accounts(self) -> list["Account"]:
+        return [account for account in self._accounts if account.cost_factor == 1]
+
     def _needs_refill(self) -> bool:
         """The gap below the reserve keeps two buckets from passing the same tokens back and forth.
 
@@ -293,9 +294,10 @@ class ByteLimiter:
         self._serve_requests(Priority.REFILL, used_bytes)
         for account in list(self._refillable) if self._needs_refill() else ():
             account.request_tokens(Priority.REFILL, (self._capacity - self._level) / peer_count)
-        if not self.is_clinic and (self._blocked or self._requests[Priority.CONTROL]) and self.is_depleted:
-            # The clinics that no frame waits for give up to half of their reserves.
-            for account in self._accounts:
+        is_short = self._blocked or self._requests[Priority.CONTROL] or self._requests[Priority.BULK]
+        if is_short and not self.is_clinic and self.count_tokens(Priority.BULK) < 2 * _MIN_CHUNK_BYTES:
+            # The other clinics give up to half of their reserves.
+            for account in self._list_clinic_accounts():
                 account.request_tokens(Priority.BULK, self._reserve / 2 / peer_count)
         if self._timer:
             self._timer.cancel()
@@ -355,7 +357,7 @@ class ByteLimiter:
             account.send_tokens(priority, byte_count)
 
     def _count_min_refill_bytes(self) -> float:
-        return max(self._reserve / self._clinic_count / 8, _MIN_CHUNK_BYTES)
+        return max(self._reserve / self._clinic_count / 16, _MIN_CHUNK_BYTES)
 
 
 class Account:
