@@ -33,6 +33,9 @@ two rounds and the next grant would fall between the same two closes.
 | A waiting handshake may take the peer's last tokens | It took those of the recovery that it waited for | It has the priority of bulk data |
 | Buckets ask when they are low, so they stay full | After a round all were at their reserve, and a restarted clinic got no spare tokens for 6 minutes | The rest of the grant is passed to the clinics at the close |
 | A coordinator collects only for itself | The same | It also collects for a clinic's request |
+| Calls may get their tokens one by one | Acknowledgements expired after 10 s, and a commit took 105 s or never ended | Calls pay for their answers, and wait until all witnesses' calls are covered |
+| A coordinator may fill its bucket at once | Each restart lost it, and 8 restarts of a standby emptied every clinic | A standby and a new process have a small bucket, and a clinic with a session dials others only with spare tokens |
+| One debt serves for all commands | 300 handshakes of one key delayed the operator's `invite` by over 300 s | Each key has its own |
 | A probe may be postponed by any time | A delay under half a tick made the detector loop | One tick is added |
 
 ## Costs
@@ -43,6 +46,7 @@ two rounds and the next grant would fall between the same two closes.
 | Server bytes of those rounds | 46% and 35% of the allowance | The same |
 | One clinic restarts with its disk, built-in model, hourly (simulated) | A tenth of its downtime, up to 64 s | 52 s |
 | The same with an empty disk | Up to 3.2 minutes | 52 s |
+| Coordinator restarts without a wait, in one round | About 10 | 2 or 3, at about 22 kB a clinic each; 10 minutes regain one |
 | All nodes restart, 3 clinics that hold 400 blobs each, hourly (simulated) | Seconds after a short downtime | 13 minutes, of which the Hello takes 5 |
 
 The last row is the price of storing nothing. A Hello that lists its blobs later would halve it, but the coordinator treats a Hello's list as complete.
@@ -51,8 +55,8 @@ The last row is the price of storing nothing. A Hello that lists its blobs later
 ## What the bound does not cover
 
 - A network whose every node restarts from one snapshot opens the same round again, and each opening has a grant.
-- A new certificate yields one more bucket, to handshakes and sessions only. Each coordinator process may lend 2% to commands.
+- A new certificate yields one more bucket, to handshakes and sessions only. Each coordinator process lends each key 48 KiB for commands.
 - Strangers' connections, which no node can prevent.
-- A clinic whose `round_interval_s` is below the coordinator's refills too fast until its Welcome.
+- A clinic whose `round_interval_s` is below the coordinator's, and that loses its disk at every start, refills too fast until its Welcome.
 
 The simulation's handshake was 4,400 bytes, counted even if the server was paused. It is now the measured size, and only the ClientHello without an answer.

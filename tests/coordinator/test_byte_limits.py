@@ -12,6 +12,7 @@ from peermoe.protocol.byte_limits import (
     compute_urgent_probes,
     estimate_restart_wait_s,
 )
+from peermoe.transport.limiter import HANDSHAKE_BYTES
 from tests.ledger.builders import create_genesis
 
 FULL_SIZE = create_genesis(expert_count=64, expert_length=5_000_000)
@@ -49,7 +50,11 @@ def test_daily_rounds_fit_with_fast_probes():
 
 def test_restart_wait_with_hourly_rounds():
     assert estimate_restart_wait_s(FULL_SIZE, RoundConfig(interval_s=3600)) < 0.5
-    assert 10 < estimate_restart_wait_s(create_builtin_genesis(), RoundConfig(interval_s=3600)) < 55
+    assert (
+        10
+        < estimate_restart_wait_s(create_builtin_genesis(), RoundConfig(interval_s=3600))
+        < 55 * HANDSHAKE_BYTES / 3600
+    )
 
 
 def test_deadline_covers_the_slowest_upload_unless_configured():

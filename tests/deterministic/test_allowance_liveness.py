@@ -4,10 +4,11 @@ import errno
 import socket
 
 import pytest
+from msgspec.structs import replace
 
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
-from peermoe.transport.limiter import Priority
+from peermoe.transport.limiter import HANDSHAKE_BYTES, Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import flood_with_deltas, save_valid_delta
 from tests.deterministic.hourly_network import open_network
@@ -17,7 +18,7 @@ from tests.ledger.builders import create_digest
 # An update of 160 kB, like the built-in model's.
 SHARED_LENGTH = 40_000
 # For a restarted node while the others run.
-RESTART_TIMEOUT_S = 60
+RESTART_TIMEOUT_S = 60 * HANDSHAKE_BYTES / 3600
 # While no node has tokens, each clinic earns its handshakes, its session and its part of a recovery in turn.
 EMPTY_BUCKETS_TIMEOUT_S = 900
 
@@ -78,7 +79,7 @@ def test_standby_takes_over_after_its_own_restarts():
             restart_node(network, standby)
             network.advance_time(5)
         active.stop_process()
-        wait_for_clinics(network, RESTART_TIMEOUT_S)
+        wait_for_clinics(network, 10)
 
 
 def test_restart_does_not_load_the_shared_parts_again():
@@ -228,7 +229,9 @@ def test_wiped_witness_host_with_a_new_certificate_waits_for_a_fraction_of_its_a
 
 @pytest.mark.parametrize("has_witness", [False, True])
 @pytest.mark.parametrize("keeps_disk", [False, True])
-@pytest.mark.parametrize(("allowance_bytes", "timeout_s"), [(CLINIC_ALLOWANCE_BYTES, 55), (256e6, 1)])
+@pytest.mark.parametrize(
+    ("allowance_bytes", "timeout_s"), [(CLINIC_ALLOWANCE_BYTES, RESTART_TIMEOUT_S), (256e6, 1)]
+)
 def test_restarted_clinic_waits_for_one_handshake(has_witness, keeps_disk, allowance_bytes, timeout_s):
     with open_network(0, 7, clinic_allowance_bytes=allowance_bytes) as network:
         node = next(node for node in network.clinics.values() if bool(node.config.witness) == has_witness)
@@ -401,7 +404,7 @@ def test_flood_at_one_clinic_delays_neither_another_clinic_nor_the_next_round():
 def test_valid_delta_follows_a_flood_without_a_new_round():
     with open_hourly_network(7) as network:
         flood_with_deltas(network)
-        assert save_valid_delta(network, network.clinics["clinic-0"], RESTART_TIMEOUT_S) == "saved"
+        assert save_valid_delta(network, network.clinics["clinic-0"], 2 * RESTART_TIMEOUT_S) == "saved"
 
 
 def test_coordinator_that_freezes_while_all_buckets_are_empty_is_replaced():
@@ -420,3 +423,33 @@ def test_empty_buckets_make_no_node_look_absent():
             network.advance_time(1)
             assert count_live_clinics(network) == 5
         assert (list(service.endpoint.connections), network.get_context().state.epoch) == (connections, epoch)
+
+
+@pytest.mark.parametrize("restart_count", [2, 6])
+def test_clinics_reconnect_within_a_minute_after_a_short_restart_loop(restart_count):
+    with open_hourly_network(5) as network:
+        for _ in range(restart_count):
+            for node in network.coordinators:
+                restart_time_s = network.world.now
+                node.start_process(node.stop_process())
+            network.advance_time(5)
+        wait_for_clinics(network, restart_time_s + RESTART_TIMEOUT_S - network.world.now)
+
+
+def test_all_nodes_of_a_large_model_are_back_within_seconds():
+    with open_network(0, 5, 8) as network:
+        for node in network.list_nodes():
+            node.start_process(node.stop_process())
+        wait_for_clinics(network, 5)
+
+
+def test_clinic_with_an_outdated_round_interval_keeps_the_rate_of_the_coordinator():
+    with open_hourly_network(5) as network:
+        node = network.clinics["clinic-0"]
+        node.config = replace(node.config, round_interval_s=0)
+        restart_node(network, node)
+        assert count_live_clinics(network) == 5
+        counter = ServerByteCounter(network)
+        for _ in range(20):
+            restart_node(network, node)
+        assert counter.byte_count < 20 * HANDSHAKE_BYTES

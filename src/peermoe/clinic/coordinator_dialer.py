@@ -142,10 +142,7 @@ class CoordinatorDialer:
 
     async def _wait_for_spare_tokens(self, address: str) -> None:
         """A standby that restarts in a loop must leave the tokens that a takeover needs."""
-        while (
-            self.session_address not in (None, address)
-            and self.limiter.count_spare_tokens() < HANDSHAKE_BYTES
-        ):
+        while self.session_address not in (None, address) and self.limiter.is_low:
             await self.changed.wait_for_change(_MIN_REDIAL_S)
 
     async def _dial_coordinator(

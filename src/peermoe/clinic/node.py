@@ -29,6 +29,7 @@ from peermoe.clinic.reachability import ReachabilityReporter, probe_peers
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
 from peermoe.clinic.rounds import RoundDriver
+from peermoe.clinic.stored_period import StoredPeriod
 from peermoe.clinic.training import Training
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import BYTES_PER_MEGABIT, ClinicConfig
@@ -78,6 +79,8 @@ class ClinicNode:
     ) -> None:
         """`enrolled_at` is the Unix time at which the clinic's certificate was issued."""
         self.config = config
+        configured_period_s = estimate_period_s(genesis, config.round_interval_s, config.round_deadline_s)
+        period = StoredPeriod(config.state_directory, environment, configured_period_s)
         self.endpoint = Endpoint(
             genesis.network,
             config.credentials,
@@ -87,7 +90,7 @@ class ClinicNode:
             streams=environment.network,
             limiter=ByteLimiter(
                 compute_clinic_allowance(genesis),
-                estimate_period_s(genesis, config.round_interval_s, config.round_deadline_s),
+                period.period_s,
                 is_clinic=True,
                 certificate_age_s=abs(environment.get_wall_time() - enrolled_at),
             ),
@@ -116,6 +119,7 @@ class ClinicNode:
         exchange.read_public = self._read_public_blob
         witness_name = environment.network.load_identity(config.witness).name if config.witness else None
         link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
+        tasks.start_service(period.store_changes(link))
         self.context = context = ClinicContext(
             name, genesis, layout, codec, packages, tasks, worker, store, exchange, link, environment
         )

@@ -52,6 +52,7 @@ _ANSWER_COST: Final = HEADER.size + _MAX_ANSWER_BYTES + _WRITE_BYTES
 _IDLE_PROBE_RATIO, _MIN_IDLE_PROBE_S = 6.6, 8.0
 # A new certificate yields one bucket of tokens, on a logarithmic scale of its age between these values.
 _MIN_CERTIFICATE_AGE_S, _MAX_CERTIFICATE_AGE_S = 2.0, 600.0
+# See `wait_for_tokens`.
 URGENT_RANK: Final = -2
 
 
@@ -142,6 +143,12 @@ class ByteLimiter:
     def has_low_clinic(self) -> bool:
         """Whether a clinic waits for this coordinator to refill its bucket."""
         return any(account.cost_factor == 1 for account in self._requests[Priority.REFILL])
+
+    @property
+    def is_low(self) -> bool:
+        """The gap below the reserve keeps two buckets from passing the same tokens back and forth."""
+        self._refill_tokens()
+        return self._level < 0.75 * self._reserve
 
     @property
     def is_depleted(self) -> bool:
@@ -242,11 +249,8 @@ class ByteLimiter:
         return [account for account in self._accounts if account.cost_factor == 1]
 
     def _needs_refill(self) -> bool:
-        """The gap below the reserve keeps two buckets from passing the same tokens back and forth.
-
-        A coordinator also collects for the clinics that have asked it.
-        """
-        return self._level < 0.75 * self._reserve or (not self.is_clinic and self.has_low_clinic)
+        """A coordinator also collects for the clinics that have asked it."""
+        return self.is_low or (not self.is_clinic and self.has_low_clinic)
 
     def _add_payment(self, byte_count: float) -> None:
         round_bytes = min(byte_count, self._round_capacity - self._round_level)
