@@ -187,7 +187,7 @@ def test_clinics_reconnect_once_a_restart_loop_of_the_coordinators_ends():
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             network.advance_time(5)
-        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)
+        wait_for_clinics(network, 4 * RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 
 
@@ -221,10 +221,11 @@ def wipe_old_clinic(network, has_witness, enrolled_at=-86_400):
     node.start_process({})
 
 
-def test_wiped_witness_host_with_a_new_certificate_waits_for_a_fraction_of_its_age():
+@pytest.mark.parametrize(("age_s", "timeout_s"), [(20, 10), (500, RESTART_TIMEOUT_S)])
+def test_wiped_witness_host_with_a_new_certificate_waits_for_a_fraction_of_its_age(age_s, timeout_s):
     with open_hourly_network(7) as network:
-        wipe_old_clinic(network, True, network.world.now - 20)
-        wait_for_clinics(network, 10)
+        wipe_old_clinic(network, True, network.world.now - age_s)
+        wait_for_clinics(network, timeout_s)
 
 
 @pytest.mark.parametrize("has_witness", [False, True])

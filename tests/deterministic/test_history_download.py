@@ -34,6 +34,7 @@ def open_network_with_stale_deltas(follows_flood):
         for seed in range(STALE_COUNT):
             submit_delta(clinic, 0, stale_base, seed)
         network.advance_time(60)
+        assert not active.service.archive.has_history
         yield network, counter, clinic
 
 

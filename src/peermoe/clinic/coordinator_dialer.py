@@ -109,8 +109,10 @@ class CoordinatorDialer:
                 delay_s = min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
                 await asyncio.sleep(random.uniform(0.5, 1.5) * delay_s)
             else:
+                is_standby = self.session_address not in (None, address)
                 await self._wait_to_redial(closed_at, min_delay_s, connected.is_set() and error is result)
-                await self._outlast_restart_loop(lifetime_s)
+                if not is_standby:
+                    await self._outlast_restart_loop(lifetime_s)
 
     async def wait_for_disconnect(
         self,
