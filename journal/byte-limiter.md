@@ -42,8 +42,8 @@ two rounds and the next grant would fall between the same two closes.
 
 | Case | Before | After |
 |---|---|---|
-| Round time p99, back to back, 3 and 6 clinics, one run each on a busy machine | 0.06 to 0.12 s; 0.09 to 0.11 s | 0.07 to 0.12 s; 0.09 to 0.13 s |
-| Server bytes of those rounds | 46% and 35% of the allowance | The same |
+| Round time p99, back to back, 8 clinics, 6 rounds, three alternating runs on a busy machine | 0.12 to 0.28 s | 0.10 to 0.27 s |
+| Server bytes of those rounds | 25% to 38% of the allowance | The same |
 | One clinic restarts with its disk, built-in model, hourly (simulated) | A tenth of its downtime, up to 64 s | 52 s |
 | The same with an empty disk | Up to 3.2 minutes | 52 s |
 | Coordinator restarts without a wait, in one round | About 10 | 2 or 3, at about 22 kB a clinic each; 10 minutes regain one |

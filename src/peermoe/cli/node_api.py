@@ -2,8 +2,11 @@
 
 import asyncio
 import http.client
+import select
+import socket
+import time
 import tomllib
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -13,7 +16,7 @@ import msgspec
 import typer
 
 from peermoe.config import ClinicConfig, CoordinatorConfig, load_config
-from peermoe.durations import POLL_S
+from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.storage.files import read_file
 from peermoe.testing.cluster.manifest import Manifest, Node, load_manifest
@@ -22,6 +25,11 @@ from peermoe.text_files import read_text
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]
 ClinicOption = Annotated[str | None, typer.Option(help="With --cluster, the clinic's name.")]
+
+_WAIT_MESSAGE = (
+    "The coordinator's byte allowance is used up, so this command waits about {:.0f} s or more. "
+    "It may take effect even if you stop it."
+)
 
 
 @dataclass(frozen=True)
@@ -43,6 +51,8 @@ class NodeApi:
                 http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=timeout_s)
             ) as connection:
                 connection.request(method, path, None if body is None else msgspec.json.encode(body), headers)
+                if self.is_coordinator and method != "GET":
+                    self._wait_for_tokens(connection.sock, timeout_s)
                 response = connection.getresponse()
                 content = response.read()
             if response.status < http.client.MULTIPLE_CHOICES:
@@ -53,6 +63,20 @@ class NodeApi:
         raise RefusalError(
             refusal.get("error", str(response.status)), refusal.get("message", response.reason)
         )
+
+    def _wait_for_tokens(self, connection: socket.socket, timeout_s: float) -> None:
+        """Return once the reply begins. The timeout starts again while the byte limiter delays it."""
+        deadline, is_reported = time.monotonic() + timeout_s, False
+        while not select.select([connection], [], [], min(STALL_S, timeout_s))[0]:
+            with suppress(RefusalError):
+                if wait_s := self.request_json("GET", "/v1/status?confirm=false", None, STALL_S)[
+                    "token_wait_s"
+                ]:
+                    if not is_reported:
+                        typer.echo(_WAIT_MESSAGE.format(wait_s), err=True)
+                    deadline, is_reported = time.monotonic() + timeout_s, True
+            if time.monotonic() > deadline:
+                raise TimeoutError("timed out")
 
     def request_json(self, method: str, path: str, body: object = None, timeout_s: float = 60) -> Any:
         return msgspec.json.decode(self.send_request(method, path, body, timeout_s))

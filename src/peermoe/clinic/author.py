@@ -123,6 +123,7 @@ class Author:
                 case core.Reprioritise(submission):
                     self._blobs[submission].offer.priority = submission.priority
                 case core.Finish(submission):
+                    context.link.discard_declaration(submission.declaration)
                     upload = self._blobs.pop(submission).upload
                     was_uploading = upload and upload.cancel()
                     if isinstance(submission.outcome, Receipt):

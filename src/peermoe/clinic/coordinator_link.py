@@ -168,6 +168,11 @@ class CoordinatorLink:
         else:
             self._queue_message(message, delay_s)
 
+    def discard_declaration(self, declaration: Declaration) -> None:
+        """Its submission has ended, so a `Declare` that still waits for tokens is not sent."""
+        self._optional_messages.pop(declaration, None)
+        self._declared.discard(declaration)
+
     def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:
         if isinstance(message, Declare):
             if not message.needs_holders:

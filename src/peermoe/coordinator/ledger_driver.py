@@ -255,6 +255,8 @@ class LedgerDriver:
         needed = count_majority(len(self._witnesses)) + (not isinstance(self._machine, Replication))
         connected = ", ".join(sorted(self.connections.keys() - self.list_stalled_witnesses())) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
+        if self.is_throttled and (limiter := self._endpoint.link.limiter):
+            wait = f"{wait}; the byte allowance delays their calls by about {limiter.estimate_wait_s():.0f} s"
         identities = {connection.identity for connection in self._waiting_views}
         if unclaimed := sorted({name for name, _, key in identities if self._lacks_valid_claim(name, key)}):
             wait = f"{wait}; {_describe_missing_claim(', '.join(unclaimed))}"

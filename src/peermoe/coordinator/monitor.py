@@ -138,6 +138,7 @@ class Monitor:
             full_model_exchange_bytes=view.clinic_count * self._exchange_bytes,
             allowance_bytes=view.allowance_bytes,
             allowance_period_s=view.period_s,
+            token_wait_s=round(service.limiter.estimate_wait_s(), 3),
             is_paused=state.is_paused,
             disk_fault=service.archive.disk_fault,
             version_mismatch=service.ledger.describe_version_mismatch(),

@@ -108,6 +108,8 @@ class Status(msgspec.Struct, kw_only=True):
     is_paused: bool = False
     # Whether the witnesses have confirmed, during this request, that no other coordinator has taken over.
     is_confirmed: bool = False
+    # While frames wait for the byte limiter: about how long until the clinics have gained the tokens.
+    token_wait_s: float = 0.0
     # Why the coordinator cannot write its copy of the ledger; empty otherwise.
     disk_fault: str = ""
     # The nodes that are refused because of their protocol version; empty if there are none.

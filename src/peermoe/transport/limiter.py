@@ -204,6 +204,19 @@ class ByteLimiter:
             return round_bytes + max(self._level - self._reserve / 2, min(self._level, 0))
         return self._level - self._reserve
 
+    def estimate_wait_s(self) -> float:
+        """Return the time in which all clinics gain the tokens that this coordinator's senders wait for."""
+        byte_count = sum(account.estimate_cost() for account in self._blocked)
+        byte_count += sum(self._requests[Priority.CONTROL].values()) + sum(
+            self._requests[Priority.BULK].values()
+        )
+        byte_count += max((count for _, count in self._waiters.values()), default=0)
+        return (
+            max(byte_count - self._level, _MIN_CHUNK_BYTES) / (self._clinic_count * self.refill_rate)
+            if byte_count
+            else 0.0
+        )
+
     def count_spare_tokens(self) -> float:
         """Return what optional work may spend now. It never uses a round's grant."""
         self._refill_tokens()
