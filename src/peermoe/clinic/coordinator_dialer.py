@@ -109,8 +109,10 @@ class CoordinatorDialer:
                 delay_s = min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
                 await asyncio.sleep(random.uniform(0.5, 1.5) * delay_s)
             else:
+                is_standby = self.session_address not in (None, address)
                 await self._wait_to_redial(closed_at, min_delay_s, connected.is_set() and error is result)
-                await self._outlast_restart_loop(lifetime_s)
+                if not is_standby:
+                    await self._outlast_restart_loop(lifetime_s)
 
     async def wait_for_disconnect(
         self,
@@ -142,10 +144,7 @@ class CoordinatorDialer:
 
     async def _wait_for_spare_tokens(self, address: str) -> None:
         """A standby that restarts in a loop must leave the tokens that a takeover needs."""
-        while (
-            self.session_address not in (None, address)
-            and self.limiter.count_spare_tokens() < HANDSHAKE_BYTES
-        ):
+        while self.session_address not in (None, address) and self.limiter.is_low:
             await self.changed.wait_for_change(_MIN_REDIAL_S)
 
     async def _dial_coordinator(

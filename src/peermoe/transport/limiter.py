@@ -34,7 +34,7 @@ PROBE_BYTES: Final = 2 * (HEADER.size + _WRITE_BYTES)
 _ETHERNET_SEGMENT_BYTES: Final = 1448
 
 # A bucket keeps this share of its capacity for reconnections and control frames, up to this much a clinic.
-_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.6, 64 << 10
+_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.45, 64 << 10
 # A small bucket holds one transfer from each clinic, and this many for its own handshake.
 _SMALL_CHUNK_COUNT: Final = 8
 # Bulk data leaves this share of a round's grant to the control frames.
@@ -52,6 +52,7 @@ _ANSWER_COST: Final = HEADER.size + _MAX_ANSWER_BYTES + _WRITE_BYTES
 _IDLE_PROBE_RATIO, _MIN_IDLE_PROBE_S = 6.6, 8.0
 # A new certificate yields one bucket of tokens, on a logarithmic scale of its age between these values.
 _MIN_CERTIFICATE_AGE_S, _MAX_CERTIFICATE_AGE_S = 2.0, 600.0
+# See `wait_for_tokens`.
 URGENT_RANK: Final = -2
 
 
@@ -144,6 +145,12 @@ class ByteLimiter:
         return any(account.cost_factor == 1 for account in self._requests[Priority.REFILL])
 
     @property
+    def is_low(self) -> bool:
+        """The gap below the reserve keeps two buckets from passing the same tokens back and forth."""
+        self._refill_tokens()
+        return self._level < 0.75 * self._reserve
+
+    @property
     def is_depleted(self) -> bool:
         """Whether even control frames may soon have to wait."""
         return self.count_tokens(Priority.CONTROL) < self._reserve / 4
@@ -180,9 +187,7 @@ class ByteLimiter:
         self._round_level = self._round_capacity = 0.0
         self._serve_requests(Priority.REFILL, 0)
         # A bucket that refills within seconds is not worth a frame.
-        accounts = (
-            [account for account in self._accounts if account.cost_factor == 1] if self.is_refill_slow else []
-        )
+        accounts = self._list_clinic_accounts() if self.is_refill_slow else []
         byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
         for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
             account.send_tokens(Priority.PAYMENT, byte_count)
@@ -198,6 +203,19 @@ class ByteLimiter:
             round_bytes = max(self._round_level - _ROUND_CONTROL_SHARE * self._round_capacity, 0)
             return round_bytes + max(self._level - self._reserve / 2, min(self._level, 0))
         return self._level - self._reserve
+
+    def estimate_wait_s(self) -> float:
+        """Return the time in which all clinics gain the tokens that this coordinator's senders wait for."""
+        byte_count = sum(account.estimate_cost() for account in self._blocked)
+        byte_count += sum(self._requests[Priority.CONTROL].values()) + sum(
+            self._requests[Priority.BULK].values()
+        )
+        byte_count += max((count for _, count in self._waiters.values()), default=0)
+        return (
+            max(byte_count - self._level, _MIN_CHUNK_BYTES) / (self._clinic_count * self.refill_rate)
+            if byte_count
+            else 0.0
+        )
 
     def count_spare_tokens(self) -> float:
         """Return what optional work may spend now. It never uses a round's grant."""
@@ -240,12 +258,12 @@ class ByteLimiter:
             self._schedule_dispatch()
         return byte_count
 
-    def _needs_refill(self) -> bool:
-        """The gap below the reserve keeps two buckets from passing the same tokens back and forth.
+    def _list_clinic_accounts(self) -> list["Account"]:
+        return [account for account in self._accounts if account.cost_factor == 1]
 
-        A coordinator also collects for the clinics that have asked it.
-        """
-        return self._level < 0.75 * self._reserve or (not self.is_clinic and self.has_low_clinic)
+    def _needs_refill(self) -> bool:
+        """A coordinator also collects for the clinics that have asked it."""
+        return self.is_low or (not self.is_clinic and self.has_low_clinic)
 
     def _add_payment(self, byte_count: float) -> None:
         round_bytes = min(byte_count, self._round_capacity - self._round_level)
@@ -293,9 +311,10 @@ class ByteLimiter:
         self._serve_requests(Priority.REFILL, used_bytes)
         for account in list(self._refillable) if self._needs_refill() else ():
             account.request_tokens(Priority.REFILL, (self._capacity - self._level) / peer_count)
-        if not self.is_clinic and (self._blocked or self._requests[Priority.CONTROL]) and self.is_depleted:
-            # The clinics that no frame waits for give up to half of their reserves.
-            for account in self._accounts:
+        is_short = self._blocked or self._requests[Priority.CONTROL] or self._requests[Priority.BULK]
+        if is_short and not self.is_clinic and self.count_tokens(Priority.BULK) < 2 * _MIN_CHUNK_BYTES:
+            # The other clinics give up to half of their reserves.
+            for account in self._list_clinic_accounts():
                 account.request_tokens(Priority.BULK, self._reserve / 2 / peer_count)
         if self._timer:
             self._timer.cancel()
@@ -355,7 +374,7 @@ class ByteLimiter:
             account.send_tokens(priority, byte_count)
 
     def _count_min_refill_bytes(self) -> float:
-        return max(self._reserve / self._clinic_count / 8, _MIN_CHUNK_BYTES)
+        return max(self._reserve / self._clinic_count / 16, _MIN_CHUNK_BYTES)
 
 
 class Account:
