@@ -2,6 +2,7 @@
 
 import socket
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -15,6 +16,8 @@ from tests.support.deployment import SMALL_MODEL, Deployment
 
 # A call that takes longer has waited for the limiter.
 MIN_WAIT_S = 5
+# A round's allowance is that of hourly rounds, but a wait for it takes seconds.
+ARGUMENTS = ("--witnesses", 3, "--round-interval", 300, *SMALL_MODEL)
 
 
 def measure_duration(function, *arguments):
@@ -25,7 +28,7 @@ def measure_duration(function, *arguments):
 
 @pytest.mark.long_fault
 def test_restarted_coordinator_does_not_block_its_own_host(tmp_path):
-    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
+    with Deployment(tmp_path, *ARGUMENTS, clinic_count=4) as deployment:
         deployment.start_founders(3)
         deployment.invite_clinics(invited_name := deployment.clinic_names[-1])
         deployment.stop_node(COORDINATOR)
@@ -43,7 +46,7 @@ def test_restarted_coordinator_does_not_block_its_own_host(tmp_path):
 
 @pytest.mark.long_fault
 def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_path, capsys):
-    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
+    with Deployment(tmp_path, *ARGUMENTS, clinic_count=4) as deployment:
 
         def wait_for_clinics():
             path = "/v1/status?confirm=false&exact_bytes=true"
@@ -66,9 +69,10 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         for name in (COORDINATOR, *founders):
             deployment.stop_node(name)
         deployment.start_coordinator()
-        # No bucket covers these, and they must not block the witnesses' host.
-        for _ in range(60):
-            connect_coordinator(config.coordinator_addresses[0], context, None).close()
+        # The limiter delays these until one times out, which must not block the witnesses' host.
+        with suppress(ConnectionError):
+            for _ in range(60):
+                connect_coordinator(config.coordinator_addresses[0], context, None).close()
         for name in founders:
             deployment.start_node(name)
         wait_for_clinics()
