@@ -2,14 +2,13 @@
 
 import socket
 import time
-from contextlib import suppress
 
 import pytest
 
 from peermoe.cli.doctor import diagnose_node
 from peermoe.cli.node_api import load_node_config
 from peermoe.config import split_address
-from peermoe.enrolment.client import EnrolmentClient, connect_coordinator, create_node_context
+from peermoe.enrolment.client import EnrolmentClient, create_node_context
 from peermoe.enrolment.messages import IssuedCertificate
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import SMALL_MODEL, Deployment
@@ -69,10 +68,6 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         for name in (COORDINATOR, *founders):
             deployment.stop_node(name)
         deployment.start_coordinator()
-        # The limiter delays these until one times out, which must not block the witnesses' host.
-        with suppress(ConnectionError):
-            for _ in range(60):
-                connect_coordinator(config.coordinator_addresses[0], context, None).close()
         for name in founders:
             deployment.start_node(name)
         wait_for_clinics()
