@@ -405,7 +405,7 @@ def test_flood_at_one_clinic_delays_neither_another_clinic_nor_the_next_round():
 def test_valid_delta_follows_a_flood_without_a_new_round():
     with open_hourly_network(7) as network:
         flood_with_deltas(network)
-        assert save_valid_delta(network, network.clinics["clinic-0"], 2 * RESTART_TIMEOUT_S) == "saved"
+        assert save_valid_delta(network, network.clinics["clinic-0"], RESTART_TIMEOUT_S) == "saved"
 
 
 def test_coordinator_that_freezes_while_all_buckets_are_empty_is_replaced():

@@ -67,7 +67,7 @@ def test_witness_host_that_restarts_twice_in_an_outage_completes_the_majority(ne
     for _ in range(2):
         restart_node(network, holder)
     others[0].start_process(images[0])
-    network.run_until(lambda: get_link(holder).is_welcomed, 2 * RESTART_TIMEOUT_S)
+    network.run_until(lambda: get_link(holder).is_welcomed, RESTART_TIMEOUT_S)
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 0.05, 0.1])

@@ -65,7 +65,7 @@ def test_reconnections_of_all_nodes_stay_within_a_tiny_allowance(clinic_count):
         allowance_bytes=TINY_ALLOWANCE_BYTES,
     )
     assert used_share < 1
-    assert first_recovery_s < 300
+    assert first_recovery_s < 60
 
 
 def test_rounds_of_a_tiny_model_merge_every_expert_within_the_allowance():

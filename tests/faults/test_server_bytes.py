@@ -124,6 +124,7 @@ def test_coordinator_crash_loop_stays_within_the_allowance(start_tracer_cluster)
         if restart_count > 3 and byte_count < 10_000:
             break
     assert total_bytes < allowance_bytes
+    assert byte_count < 10_000, "the restarts have not used up the tokens"
 
 
 def test_repeated_rollbacks_wait_within_the_allowance(start_tracer_cluster):

@@ -55,7 +55,9 @@ def restore_old_disk_after_cohort_moves(network):
     wait_for_cohorts(network, [other, *peers[:3]], 3)
     statuses = [network.resolve_tracer(tracer, author) for tracer in (resubmitted, abandoned)]
     assert statuses == [409, 409], statuses
-    assert network.resolve_tracer(resubmitted, other) == 201
+    assert network.resolve_tracer(resubmitted, other) == 428
+    sequence = int(resubmitted.answers[-1][2]["message"].rpartition("after_refusal=")[2])
+    assert network.resolve_tracer(resubmitted, other, after_refusal=sequence) == 201
     network.wipe_nodes(network.get_active_name())
     wait_for_cohorts(network, [author, other, *peers[:2]], 3)
     restore_disk(network, author, copy)

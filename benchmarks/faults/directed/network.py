@@ -276,21 +276,22 @@ class Network(LocalCluster):
         self.tracers.append(tracer := Tracer(expert, next(self._slots[expert]), base))
         return tracer
 
-    def submit_tracer(self, tracer, clinic, timeout_s=15):
+    def submit_tracer(self, tracer, clinic, timeout_s=15, after_refusal=None):
         delta = np.zeros(self.row_count * model.COLUMN_COUNT, np.float32)
         delta[tracer.indices] = tracer.values
         base = tracer.base
         path = format_contribution_path(tracer.expert, base["version"], base["digest"], tracer.example_count)
+        path += f"&after_refusal={after_refusal}" if after_refusal else ""
         body = safetensors.numpy.save({TENSOR_NAME: delta.reshape(self.expert_shape)})
         status, answer = self.call_node(clinic, "POST", path, body, timeout_s)
         tracer.answers.append((clinic, status, answer))
         return status
 
-    def resolve_tracer(self, tracer, *clinics):
+    def resolve_tracer(self, tracer, *clinics, after_refusal=None):
         """Retry at each of `clinics` in turn until the answer is definite, and return its status."""
         names = itertools.cycle(clinics)
         wait_until(
-            lambda: self.submit_tracer(tracer, next(names)) not in (0, 503),
+            lambda: self.submit_tracer(tracer, next(names), after_refusal=after_refusal) not in (0, 503),
             TIMEOUT_S,
             f"a definite answer for slot {tracer.slot} of expert {tracer.expert} at {clinics}",
         )
