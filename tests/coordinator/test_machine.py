@@ -185,7 +185,7 @@ def test_revoked_clinic_is_refused_and_its_contribution_is_retired(driver):
     assert driver.send_event(events.RevocationRequested("a"))[0].records[0][1].retired_contributions == (
         "a:0:0",
     )
-    with pytest.raises(RefusalError, match="the key of a is revoked"):
+    with pytest.raises(RefusalError, match="the key of a is being revoked"):
         driver.connect_clinic("a")
 
 

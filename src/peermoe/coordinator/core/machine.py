@@ -209,7 +209,8 @@ class CoordinatorMachine:
 
     def _connect_clinic(self, name: str, key: str, hello: control.Hello, has_foreign_state: bool) -> None:
         if key in self._state.revoked_keys:
-            raise RefusalError("revoked", f"the key of {name} is revoked")
+            # A clinic takes the code `revoked` as final. The endpoint sends it once the record is committed.
+            raise RefusalError("catching_up", f"the key of {name} is being revoked")
         self._state.check_key("clinic", name, key)
         if mismatch := describe_spec_mismatch(self._state.genesis.model, hello.model):
             raise RefusalError(
