@@ -209,7 +209,7 @@ MUTATIONS = {
     "lease-is-confirmation": Mutation(
         "system",
         "peermoe.coordinator.holder_confirmation.HolderConfirmation.list_under_replicated",
-        lambda _, confirmation: asyncio.sleep(0, confirmation._view.list_under_replicated()),
+        lambda _, confirmation, **options: asyncio.sleep(0, confirmation._view.list_under_replicated()),
         ("read_replica_count",),
     ),
     "only-heads-repaired": Mutation(

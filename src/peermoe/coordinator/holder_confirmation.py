@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Collection, Mapping
 
 from peermoe.coordinator.core.views import CoreView
@@ -13,6 +14,8 @@ from peermoe.transport.liveness import FailureDetector
 
 # One request and its response, with TLS and TCP/IP headers.
 _CONFIRMATION_BYTES = 360
+# Of the holders' refill: what confirmations may use without spare tokens.
+_GUARANTEED_SHARE = 0.1
 
 
 class HolderConfirmation:
@@ -27,14 +30,24 @@ class HolderConfirmation:
         self._limiter = limiter
         self._sessions = sessions
         self._detector = detector
+        self._guaranteed_at = -math.inf
 
-    async def list_under_replicated(self) -> list[str]:
+    def take_guaranteed_turn(self) -> bool:
+        """Return whether this read may wait for tokens. Otherwise other traffic could starve every read."""
+        now = asyncio.get_running_loop().time()
+        interval_s = _CONFIRMATION_BYTES / (_GUARANTEED_SHARE * self._limiter.refill_rate)
+        if now < self._guaranteed_at + interval_s or self._view.list_under_replicated():
+            return False
+        self._guaranteed_at = now
+        return True
+
+    async def list_under_replicated(self, *, is_optional: bool = True) -> list[str]:
         """Empty only if every live holder answers, in the session that reported its blobs, a request
         sent after this call began. Only a result that would be empty costs any bytes."""
         if subjects := self._view.list_under_replicated():
             return subjects
         connections = {name: self._sessions[name] for name in sorted(self._view.list_holders())}
-        if not self._limiter.take_spare_tokens(len(connections) * _CONFIRMATION_BYTES):
+        if not self._limiter.take_spare_tokens(len(connections) * _CONFIRMATION_BYTES) and is_optional:
             return ["unconfirmed: the byte allowance has no room to ask the holders; ask again later"]
         return [f"unconfirmed: the copies on {name}" for name in await self._list_silent(connections)]
 

@@ -164,19 +164,20 @@ class CoordinatorService:
 
     async def list_under_replicated(self) -> list[str]:
         """Raises RefusalError if this coordinator may have been replaced."""
+        is_optional = not (self._epoch and self._epoch[1].confirmation.take_guaranteed_turn())
         try:
-            async with self.confirm_reads(is_optional=True):
-                subjects = await self._list_under_replicated_blobs()
+            async with self.confirm_reads(is_optional=is_optional):
+                subjects = await self._list_under_replicated_blobs(is_optional)
         except NoTokensError:
             subjects.append(UNCONFIRMED_EPOCH)
         # The confirmation has updated the witnesses' positions.
         return self.list_ledger_gaps() + subjects
 
-    async def _list_under_replicated_blobs(self) -> list[str]:
+    async def _list_under_replicated_blobs(self, is_optional: bool) -> list[str]:
         """Empty only if two holders of everything are confirmed now, and the ledger has committed that."""
         sequence = self.get_core().view.state.sequence
         assert self._epoch
-        if subjects := await self._epoch[1].confirmation.list_under_replicated():
+        if subjects := await self._epoch[1].confirmation.list_under_replicated(is_optional=is_optional):
             return subjects
         timeout_s = self.endpoint.detector.compute_timeout()
         is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
