@@ -1,6 +1,7 @@
 """P1 and P2 between a merge's commit and the save of its deferred remainder."""
 
 from contextlib import contextmanager
+from pathlib import Path
 
 from benchmarks.faults.directed import model, register_schedule
 from benchmarks.faults.directed.deltas import MATCHING, wait_for_cohorts
@@ -123,9 +124,10 @@ def wipe_every_copy_of_remainder_inputs(network):
     network.wait_for_rounds(2)
     with delay_remainders(network) as merges:
         round_number = network.get_status()["round"]
-        # Only this clinic's served copies can restore the heads.
-        for merge in merges:
-            network.read_weights(network.outbound_names[0], merge["expert"], merge["version"])
+        # Only this clinic's own copies can restore the heads. It serves them once its fit may continue.
+        directory = Path(network.nodes[network.outbound_names[0]].state_directory, "checkpoints")
+        patterns = [f"v3.{merge['expert']}.{merge['version']}.*" for merge in merges]
+        wait_until(lambda: all(any(directory.glob(item)) for item in patterns), TIMEOUT_S, "the stored heads")
         wipe_blobs(network, *network.inbound_names)
     network.wait_for_rounds(_LOST_ROUND_COUNT + 3)
     (opening,) = network.list_records("round_opened", round=round_number + _LOST_ROUND_COUNT)
