@@ -1,10 +1,9 @@
 """Two witnesses and the standby return with their disks, and lack several allowances of batches."""
 
 import contextlib
-from unittest import mock
 
 from peermoe.data.links import Link
-from peermoe.transport.limiter import ByteLimiter
+from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import ServerByteCounter
@@ -32,15 +31,14 @@ def open_lagging_network():
         hosts = [node for node in network.clinics.values() if node.config.witness]
         standbys = [node for node in network.coordinators if node is not active]
         stopped = [(node, node.stop_process()) for node in hosts[:2] + standbys]
-        # It stands for the batches of many rounds.
-        with (
-            mock.patch.object(ByteLimiter, "charge_bytes"),
-            mock.patch.object(ByteLimiter, "count_tokens", return_value=1e9),
-        ):
-            for index, record in enumerate(create_refusals(context.state, 16_000), 1):
-                active.process.run_function(context.outbox.append_record, record)
-                if index % 1000 == 0:
-                    network.advance_time(2)
+        # These stand for the batches and the tokens of many rounds.
+        limiter = active.service.limiter
+        active.process.run_function(limiter.charge_bytes, -100 * ALLOWANCE_BYTES)
+        for index, record in enumerate(create_refusals(context.state, 16_000), 1):
+            active.process.run_function(context.outbox.append_record, record)
+            if index % 1000 == 0:
+                network.advance_time(2)
+        active.process.run_function(limiter.charge_bytes, limiter.count_tokens(Priority.REFILL))
         counter = ServerByteCounter(network)
         for node, images in stopped:
             node.start_process(images)

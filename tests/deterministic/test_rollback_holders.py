@@ -2,14 +2,12 @@
 
 import asyncio
 import contextlib
-from unittest import mock
 
 import pytest
 
 from peermoe.coordinator.core.events import Recorded, ReleaseRequested, RollbackRequested
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.data.links import Link
-from peermoe.transport.limiter import ByteLimiter
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
@@ -107,7 +105,13 @@ def test_the_copy_that_replaces_an_isolated_holder_is_kept_for_the_next_attempt(
 def test_a_rollback_commits_once_holders_without_tokens_are_reachable_again():
     with open_released_network() as (network, holders):
         isolate_clinics(network, holders, duration_s=100)
-        with mock.patch.object(ByteLimiter, "count_spare_tokens", return_value=0):
-            network.advance_time(max(network.world.blocked_until.values()) - network.world.now + 45)
+        limiters = {node: node.service.endpoint.link.limiter for node in network.list_nodes()}
+
+        def spend_spare_tokens():
+            for node, limiter in limiters.items():
+                node.process.run_function(limiter.charge_bytes, max(limiter.count_spare_tokens(), 0))
+
+        network.inject_faults = spend_spare_tokens
+        network.advance_time(max(network.world.blocked_until.values()) - network.world.now + 45)
         assert network.get_context().fleet.isolated_names == set()
         assert request_rollback(network) is None
