@@ -36,6 +36,7 @@ two rounds and the next grant would fall between the same two closes.
 | Calls may get their tokens one by one | Acknowledgements expired after 10 s, and a commit took 105 s or never ended | Calls pay for their answers, and wait until all witnesses' calls are covered |
 | A coordinator may fill its bucket at once | Each restart lost it, and 8 restarts of a standby emptied every clinic | A standby and a new process have a small bucket, and a clinic with a session dials others only with spare tokens |
 | One debt serves for all commands | 300 handshakes of one key delayed the operator's `invite` by over 300 s | Each key has its own |
+| A host with unpaid handshakes may be held | The witnesses at that address waited too | Only ClientHellos that offer the same protocol are held |
 | A probe may be postponed by any time | A delay under half a tick made the detector loop | One tick is added |
 
 ## Costs
@@ -45,7 +46,8 @@ two rounds and the next grant would fall between the same two closes.
 | Round time p99, back to back, 8 clinics, 6 rounds, three alternating runs on a busy machine | 0.12 to 0.28 s | 0.10 to 0.27 s |
 | Server bytes of those rounds | 25% to 38% of the allowance | The same |
 | One clinic restarts with its disk, built-in model, hourly (simulated) | A tenth of its downtime, up to 64 s | 52 s |
-| The same with an empty disk | Up to 3.2 minutes | 52 s |
+| The same with real processes, from the kill, one run | Not measured | 55.6 s; with 20 MB experts 3.7 s, of which the process's start took 3.5 s |
+| The same with an empty disk (simulated) | Up to 3.2 minutes | 52 s |
 | Coordinator restarts without a wait, in one round | About 10 | 2 or 3, at about 22 kB a clinic each; 10 minutes regain one |
 | All nodes restart, 3 clinics that hold 400 blobs each, hourly (simulated) | Seconds after a short downtime | 13 minutes, of which the Hello takes 5 |
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.witness import Append, Promise
+from peermoe.transport.limiter import URGENT_RANK
 from tests.deterministic.journalled_bugs import JOURNALLED_BUGS
 
 
@@ -24,6 +25,11 @@ class Mutation(NamedTuple):
     # The faults that expose it soonest, repeated to raise their weight; by default each seed draws its own.
     fault_names: tuple[str, ...] = ()
     variant: str = "dense"
+
+
+def _start_with_full_bucket(original, dialer, endpoint):
+    original(dialer, endpoint)
+    dialer.limiter.charge_bytes(-11_000)
 
 
 def _lower_promise_quorum(original, recovery, *arguments):
@@ -156,14 +162,16 @@ MUTATIONS = {
     "no-redial-limit": Mutation(
         "system",
         "peermoe.transport.limiter.ByteLimiter.wait_for_tokens",
-        lambda *_: asyncio.sleep(0),
+        lambda original, limiter, byte_count, rank=0: (
+            original(limiter, byte_count, rank) if rank == URGENT_RANK else asyncio.sleep(0)
+        ),
         ("loop_clinic_crashes",),
     ),
     "restart-renews-allowance": Mutation(
         "system",
-        "peermoe.transport.limiter.ByteLimiter.set_fleet_size",
-        lambda original, limiter, *terms: (original(limiter, *terms), limiter.open_round()),
-        ("loop_coordinator_crashes",),
+        "peermoe.clinic.coordinator_dialer.CoordinatorDialer.__init__",
+        _start_with_full_bucket,
+        ("loop_clinic_crashes",),
     ),
     "lease-never-lapses": Mutation(
         "system", f"{_WITNESS_LINK}._expire_lease", lambda _, link: None, ("fail_active_coordinator",)

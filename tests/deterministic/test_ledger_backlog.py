@@ -13,7 +13,7 @@ CLINIC_COUNT = 7
 ALLOWANCE_BYTES = CLINIC_COUNT * 200e3
 INTERVAL_S = 120
 # Without a commit there is no grant, so the clinics' refill pays for all three backlogs.
-BACKLOG_TIMEOUT_S = 8 * INTERVAL_S
+BACKLOG_TIMEOUT_S = 16 * INTERVAL_S
 
 
 def list_catching_up(network):

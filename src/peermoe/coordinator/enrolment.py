@@ -32,6 +32,7 @@ from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
+from peermoe.transport.command_limit import Source
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import connect_socket
@@ -247,8 +248,8 @@ class EnrolmentListener:
             return
         commands = self._endpoint.commands
         assert commands
-        commands.charge_handshake(key, host)
-        await commands.wait_for_tokens(key, host)
+        commands.charge_handshake(key, source := Source(host, stream.is_http))
+        await commands.wait_for_tokens(key, source)
         try:
             yield
         finally:

@@ -121,6 +121,7 @@ class CoordinatorService:
         self._copier = HistoryCopier(self.ledger, self.archive, self.limiter)
         confirmation = ReadConfirmation(self.ledger, self.limiter, self.get_core)
         self.confirm_reads, self.poll_witnesses = confirmation.confirm_reads, confirmation.poll_witnesses
+        self._take_forced_turn = confirmation.take_forced_turn
         self.standby_feed = StandbyFeed(self.ledger, self._copier, self.limiter)
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
@@ -150,12 +151,14 @@ class CoordinatorService:
         self.get_core()
         if records := await self.archive.read_records(after_sequence, max_bytes):
             return records
+        is_optional = True
         if self.limiter.count_spare_tokens() <= 0:
             # A poller slows down, so that it leaves tokens for other optional work.
             await asyncio.sleep(STALL_S)
             if records := await self.archive.read_records(after_sequence, max_bytes):
                 return records
-        async with self.confirm_reads(is_optional=True):
+            is_optional = not self._take_forced_turn()
+        async with self.confirm_reads(is_optional=is_optional):
             return []
 
     def list_ledger_gaps(self) -> list[str]:

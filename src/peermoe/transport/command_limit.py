@@ -5,7 +5,8 @@ Each key may borrow a few requests, and then waits until the coordinator's spare
 
 import asyncio
 from collections import Counter
-from typing import Final
+from collections.abc import Awaitable, Callable
+from typing import Final, NamedTuple
 
 from peermoe.durations import POLL_S
 from peermoe.transport.limiter import HANDSHAKE_BYTES, ByteLimiter
@@ -18,20 +19,27 @@ _RATE_SHARE: Final = 0.05
 _MAX_UNPAID_COUNT: Final = 16
 
 
+class Source(NamedTuple):
+    """What is known of a client before its handshake. Commands offer HTTP, and nodes do not."""
+
+    host: str
+    is_http: bool
+
+
 class CommandLimit:
     def __init__(self, limiter: ByteLimiter) -> None:
         self._limiter = limiter
         self._loop = asyncio.get_running_loop()
         # key -> its debt, and the time of that value
         self._debts: dict[str, tuple[float, float]] = {}
-        # host -> the key of its last unpaid handshake, and the number of those
-        self._unpaid_keys: dict[str, str] = {}
-        self._unpaid_counts: Counter[str] = Counter()
+        # source -> the key of its last unpaid handshake, and the number of those
+        self._unpaid_keys: dict[Source, str] = {}
+        self._unpaid_counts: Counter[Source] = Counter()
 
-    def charge_handshake(self, key: str, host: str) -> None:
+    def charge_handshake(self, key: str, source: Source) -> None:
         if self.charge_bytes(key, HANDSHAKE_BYTES) > _MAX_DEBT_BYTES:
-            self._unpaid_keys[host] = key
-            self._unpaid_counts[host] += 1
+            self._unpaid_keys[source] = key
+            self._unpaid_counts[source] += 1
 
     def charge_bytes(self, key: str, byte_count: int) -> float:
         """Return the debt of `key`."""
@@ -43,13 +51,18 @@ class CommandLimit:
             self._debts[key] = debt, now
         return debt
 
-    async def wait_for_tokens(self, key: str, host: str) -> None:
+    async def wait_for_tokens(self, key: str, source: Source) -> None:
         while self.charge_bytes(key, 0) > _MAX_DEBT_BYTES:
             await asyncio.sleep(min(HANDSHAKE_BYTES / self._limiter.refill_rate, POLL_S))
-        self._unpaid_keys.pop(host, None)
-        self._unpaid_counts.pop(host, None)
+        self._unpaid_keys.pop(source, None)
+        self._unpaid_counts.pop(source, None)
 
-    async def wait_before_handshake(self, host: str) -> None:
+    async def wait_before_handshake(self, host: str, peek_is_http: Callable[[], Awaitable[bool]]) -> None:
         """A client that closes after each handshake can be slowed only here, where its key is unknown."""
-        if self._unpaid_counts[host] > _MAX_UNPAID_COUNT:
-            await self.wait_for_tokens(self._unpaid_keys[host], host)
+        if any(self._is_held(Source(host, is_http)) for is_http in (False, True)):
+            source = Source(host, await peek_is_http())
+            if self._is_held(source):
+                await self.wait_for_tokens(self._unpaid_keys[source], source)
+
+    def _is_held(self, source: Source) -> bool:
+        return self._unpaid_counts[source] > _MAX_UNPAID_COUNT

@@ -12,7 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
-from peermoe.transport.command_limit import CommandLimit
+from peermoe.transport.command_limit import CommandLimit, Source
 from peermoe.transport.connection import Connection, Handler, Link
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import find_proxy
@@ -255,13 +255,13 @@ class Endpoint:
                 is_member = connection.identity.key not in self.revoked_keys
                 if connection.peer_protocol_version is None and self.commands and is_member:
                     # Only a node sends a greeting, and has paid for its handshake.
-                    self.commands.charge_handshake(connection.identity.key, host)
+                    self.commands.charge_handshake(connection.identity.key, Source(host, False))
 
     async def _hold_unpaid_host(self, stream: TlsStream, host: str) -> None:
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(stream.close)
             if self.commands:
-                await self.commands.wait_before_handshake(host)
+                await self.commands.wait_before_handshake(host, lambda: stream.peek_is_http())
             cleanup.pop_all()
 
     async def _greet_peer(self, address: str, stream: TlsStream, certificate: dict[str, Any]) -> Connection:

@@ -82,6 +82,16 @@ class TlsStream:
             finally:
                 remove_callback(self._descriptor)
 
+    async def peek_is_http(self) -> bool:
+        """Return whether the start of the unread ClientHello offers HTTP. Raises OSError."""
+        is_readable = asyncio.Event()
+        self._loop.add_reader(self._descriptor, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            self._loop.remove_reader(self._descriptor)
+        return HTTP_PROTOCOL.encode() in socket.socket.recv(self._socket, MAX_RECORD_BYTES, socket.MSG_PEEK)
+
     @property
     def is_http(self) -> bool:
         return self._socket.selected_alpn_protocol() == HTTP_PROTOCOL

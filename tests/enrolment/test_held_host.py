@@ -1,4 +1,4 @@
-"""The coordinator holds every connection from the address of a client with unpaid handshakes."""
+"""The coordinator holds only the commands from the address of a client with unpaid handshakes."""
 
 from contextlib import suppress
 
@@ -9,11 +9,9 @@ from peermoe.enrolment.client import connect_coordinator, create_node_context
 from tests.enrolment.test_request_limit import ARGUMENTS
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import Deployment
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.long_fault
-@mark_known_bug("A client's bare handshakes hold up the nodes at its address", is_intermittent=True)
 def test_bare_handshakes_do_not_block_the_witnesses_at_the_same_address(tmp_path):
     with Deployment(tmp_path, *ARGUMENTS, clinic_count=3) as deployment:
         deployment.start_founders(3)
@@ -27,7 +25,6 @@ def test_bare_handshakes_do_not_block_the_witnesses_at_the_same_address(tmp_path
                 connect_coordinator(config.coordinator_addresses[0], context, None).close()
         for name in deployment.clinic_names:
             deployment.start_node(name)
-        with expect_known_bug():
-            deployment.wait_for_json(
-                COORDINATOR, "/v1/status?confirm=false", lambda status: status["live_clinic_count"] == 3
-            )
+        deployment.wait_for_json(
+            COORDINATOR, "/v1/status?confirm=false", lambda status: status["live_clinic_count"] == 3
+        )
