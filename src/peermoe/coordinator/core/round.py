@@ -75,6 +75,8 @@ class Round:
         self.number = record.round
         self.record = record
         self.opened_at = opened_at
+        # The part of `elapsed_s` without a working coordinator. It must not lengthen the next deadline.
+        self._outage_s = context.fleet.now - opened_at
         # A round that a restarted coordinator resumes gets its full time again.
         self.seal_deadline = context.fleet.now + deadline_s
         self.merge_deadline = self.seal_deadline + deadline_s / 2
@@ -146,6 +148,7 @@ class Round:
         return reassigned
 
     def postpone_deadlines(self, delay_s: float) -> None:
+        self._outage_s += delay_s
         self.seal_deadline += delay_s
         self.merge_deadline += delay_s
         self._saving_timer = self.create_timer()
@@ -372,7 +375,7 @@ class Round:
             if participant is None or participant.untrained:
                 untrained.append(member)
             elif participant.result.trained_s is not None:
-                trained_s[member] = participant.result.trained_s
+                trained_s[member] = max(participant.result.trained_s - self._outage_s, 0.0)
             else:
                 member.is_slow = self.number < member.slow_until_round
         unmeasured = self._interrupted | self._not_serving
@@ -385,7 +388,7 @@ class Round:
         overdue = list_overdue_members(served_s, committed_s)
         for member in overdue:
             member.missed_round_count = max(member.missed_round_count, 1)
-        update_speeds(self.number, trained_s, untrained, self.elapsed_s, overdue)
+        update_speeds(self.number, trained_s, untrained, max(self.elapsed_s - self._outage_s, 0.0), overdue)
 
     def build_result(self) -> RoundResult:
         for entry in self._lineages.values():
