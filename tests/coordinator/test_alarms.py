@@ -14,6 +14,7 @@ from peermoe.coordinator.dashboard.alarms import describe_alarm, list_domain_war
 )
 def test_an_inbound_author_needs_two_other_holders(inbound_count, outbound_count, has_alarm, has_warning):
     status = Mock(
+        ledger_loss="",
         round=1,
         destroyed=[],
         witness_count=3,

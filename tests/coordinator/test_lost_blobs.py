@@ -32,7 +32,9 @@ def store_requested_copies(driver):
 
 
 def get_alarm(driver):
-    status = Mock(witness_count=3, live_inbound_count=4, destroyed=driver.view.list_destroyed())
+    status = Mock(
+        ledger_loss="", witness_count=3, live_inbound_count=4, destroyed=driver.view.list_destroyed()
+    )
     return describe_alarm(status, (), {}, True, ())
 
 

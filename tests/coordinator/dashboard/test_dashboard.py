@@ -76,7 +76,9 @@ def clinics():
 @pytest.fixture
 def large_fleet_url(tmp_path, clinics):
     counts = dict.fromkeys(reports.Status.__struct_fields__, 1200)
-    status = reports.Status(**counts | {"phase": "saving", "detail": MARKUP, "connected_witnesses": []})
+    status = reports.Status(
+        **counts | {"phase": "saving", "detail": MARKUP, "connected_witnesses": [], "ledger_loss": ""}
+    )
     fields = {"expert": 3, "digest": "", "holders": (), "unmerged_count": 1, "oldest_retained_round": 0}
     lineages = [
         reports.LineageView(**fields, lineage=lineage, version=lineage, user_count=user_count)
