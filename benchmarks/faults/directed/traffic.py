@@ -159,10 +159,16 @@ def restart_all_nodes_in_loop(network):
 
 @register_schedule(**LONG_ROUND)
 def wipe_witness_host_in_loop(network):
-    """One witness needs the batches of 12 rounds at each start. Another clinic can still rejoin."""
-    result = restart_in_loop(
+    """One witness needs the batches of 12 rounds at each start."""
+    return restart_in_loop(
         network, lambda _: network.witness_host_names[:1], partial(wipe_clinics, network), 12
     )
+
+
+@register_schedule(interval_s=3600)
+def rejoin_after_witness_host_loop(network):
+    """Another clinic can still rejoin. With LONG_ROUND's experts, its own handshake would take minutes."""
+    result = wipe_witness_host_in_loop(network)
     restart_with_disks(network, network.outbound_names[0])
     network.wait_for_catch_up(network.outbound_names[0])
     return result
@@ -229,13 +235,15 @@ def wipe_coordinator_until_recovery_waits(network):
     expected, wipe_count = network.list_records("version_committed"), 0
     last_round = network.get_status()["round"]
     network.kill_nodes(network.get_standby_name())
-    started_at, delay_s = time.monotonic(), 0.0
+    started_at, delay_s, wait_count = time.monotonic(), 0.0, 0
     with open_server_counter(network) as get_byte_count:
-        while wipe_count < 10:
+        # Two waits show that a recovery also completes without any stored tokens.
+        while wipe_count < 10 and wait_count < 2:
             network.wipe_nodes(name)
             wipe_count, wiped_at = wipe_count + 1, time.monotonic()
             wait_until(is_active, period_s + TIMEOUT_S, "the recovery")
             delay_s = max(delay_s, time.monotonic() - wiped_at)
+            wait_count += time.monotonic() - wiped_at > 10
         byte_count, period_count = get_byte_count(), max((time.monotonic() - started_at) / period_s, 1)
     assert byte_count < period_count * network.get_status()["allowance_bytes"], (
         f"P3: {byte_count} server bytes"
