@@ -296,7 +296,11 @@ def test_the_listener_frees_and_meters_every_connection(idle_deployment):
     config = load_node_config(idle_deployment.get_config_file(idle_deployment.clinic_names[0]))
     before = idle_deployment.get_json(COORDINATOR, "/v1/status")["server_bytes"]
     # More than the listener accepts at once: half are not TLS, and half leave after the handshake.
-    address, context = config.enrolment_addresses[0], create_node_context(config.credentials)
+    # Those have no certificate, as for `join`, because the limiter would hold a member's.
+    address, context = (
+        config.enrolment_addresses[0],
+        create_pinned_context(decode_token(token).ca_certificate),
+    )
     for _ in range(150):
         with socket.create_connection(split_address(address)) as connection:
             connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
