@@ -10,9 +10,9 @@ test: TEST_SELECTION = -m "not exhaustive and not long_fault"
 test-all: TEST_SELECTION = -m "not long_fault"
 
 # Fault tests often wait for a timeout, so there is one worker more than cores. Many tests run a cluster of
-# processes, so more than 8 workers would only compete for the cores.
+# processes, so more than 14 workers would only compete for the cores.
 test test-all: $(VENV)/.installed-dev
-	$(VENV)/bin/pytest -n $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile --no-loadscope-reorder \
+	$(VENV)/bin/pytest -n $$(($$(nproc) + 1)) --maxprocesses 14 --dist loadfile --no-loadscope-reorder \
 		$(TEST_SELECTION) $(PYTEST_ARGUMENTS)
 
 # Each case is a cluster of its own, and needs about three cores.
