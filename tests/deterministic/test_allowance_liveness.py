@@ -137,7 +137,7 @@ def test_copies_of_a_large_snapshot_stay_within_the_allowance():
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
-def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_buckets_are_empty(is_drained):
+def test_repair_for_a_paused_holder_waits_while_the_buckets_are_empty(is_drained):
     with open_hourly_network(7) as network:
         ServerByteCounter(network)
         active, state = find_active(network), network.get_context().state
@@ -147,7 +147,9 @@ def test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_buckets_are_
         network.advance_time(1)
         sequence = state.sequence
         network.pause_clinics([holder], 1000)
-        network.advance_time(120)
+        # The clinics' refill ends the depletion after about 100 s, and repair may then start.
+        network.advance_time(90)
+        assert active.process.run_function(lambda: active.service.limiter.is_depleted) == is_drained
         assert (state.sequence == sequence) == is_drained
         network.run_round()
         network.run_round()
