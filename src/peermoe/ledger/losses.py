@@ -1,21 +1,24 @@
 """Committed records that a recovery from stale witnesses lacks. See journal/stale-recovery.md."""
 
 from collections.abc import Mapping
+from typing import Annotated
 
 import msgspec
 
 from peermoe.ledger.records import RecordsLost, format_expert
 
 _MAX_LISTED_COUNT = 5
+# Later versions are numbered above a clinic's report, and must still fit SQLite's and JSON's integers.
+ReportedNumber = Annotated[int, msgspec.Meta(le=1 << 48)]
 
 
 class Evidence(msgspec.Struct, frozen=True, array_like=True):
     """What a clinic has been told. A coordinator tells only what is committed."""
 
     # The highest sequence of its join and its receipts, or the version of its approved model.
-    sequence: int = 0
+    sequence: ReportedNumber = 0
     # expert -> the highest version number
-    versions: dict[int, int] = {}
+    versions: dict[int, ReportedNumber] = {}
 
 
 class LossIndex(msgspec.Struct):

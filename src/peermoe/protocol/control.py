@@ -15,7 +15,7 @@ from peermoe.blobs.plan import Plan, SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address, DomainName
 from peermoe.data.exports import ExportProblem
-from peermoe.ledger.losses import Evidence
+from peermoe.ledger.losses import Evidence, ReportedNumber
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import BlobDigestMixin
 from peermoe.matching.protocol import MatchReport, SignatureRequest
@@ -66,7 +66,7 @@ class Hello(_Message, frozen=True):
     has_initial_weights: bool
     held: list[Held]
     # expert -> the newest version that the clinic has on disk or has been told of
-    versions: dict[int, int] = {}
+    versions: dict[int, ReportedNumber] = {}
     # The X25519 key, new in each process, to which clinics seal their mask seeds if this one is an unmasker.
     unmasking_key: PublicKey | None = None
     # How much later a clinic that has had the same outage may connect.
