@@ -19,5 +19,5 @@ Only a smaller state could prevent that. The documented 100 releases and 31 chec
 one read of that fits in 2.5 MB, but the estimated 1.1 MB snapshot's three copies do not, so the batches to read accumulate. Witnesses that compute snapshots
 themselves would remove that part. That changes the ledger's replication, and has not been tried.
 
-**Tests.** `test_snapshot_waits_until_its_copies_fit_in_a_round` and `test_repair_for_a_paused_holder_waits_for_the_next_round_if_the_bucket_is_empty`. The expected failure is in
+**Tests.** `test_snapshot_waits_until_its_copies_fit_in_a_round` and `test_repair_for_a_paused_holder_waits_while_the_buckets_are_empty`. The expected failure is in
 `tests/known_issues/test_allowance_overruns.py`.
