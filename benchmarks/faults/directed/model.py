@@ -23,19 +23,12 @@ TRAINED_EXPERTS = (0, 1)
 ROW_AMPLITUDE = 2.0**-7
 # Only these experts have signatures, so only their lineages split.
 MATCHED_EXPERTS = range(16)
-# While this file exists, only the clinic that it names finishes personalising. The others delay the round.
+# While this file exists, trainers do not finish personalising, and so delay the round's close.
 BLOCKING_FILE_NAME = "block-personalisation"
 
 
 def _read_script():
     return json.loads(Path(__file__).with_name("script.json").read_text())
-
-
-def _is_blocked(clinic):
-    try:
-        return Path(__file__).with_name(BLOCKING_FILE_NAME).read_text() != clinic
-    except FileNotFoundError:
-        return False
 
 
 def get_tracer_row(clinic):
@@ -56,7 +49,7 @@ class GroupedTrainer(synthetic.SyntheticTrainer):
 
     def personalise_model(self, round_number, shared, load_expert):
         """The bias depends on the notes and on expert 0, so every answer shows both."""
-        while _is_blocked(self._clinic):
+        while Path(__file__).with_name(BLOCKING_FILE_NAME).exists():
             time.sleep(0.05)
         counts = np.bincount(self._label_indices, minlength=self._bias.size)
         self._bias = (counts / 10 + load_expert(0)[synthetic.TENSOR_NAME].flat[: counts.size]).astype(

@@ -33,10 +33,10 @@ def wait_for_saved_remainders(network):
 
 
 @contextmanager
-def delay_remainders(network, serving_name=""):
+def delay_remainders(network):
     """Yield a new round's merges. Hourly rounds compute remainders after the close, which trainers delay."""
     wait_for_saved_remainders(network)
-    (flag_file := network.directory / model.BLOCKING_FILE_NAME).write_text(serving_name)
+    (flag_file := network.directory / model.BLOCKING_FILE_NAME).touch()
     try:
         network.call_coordinator("POST", "/v1/rounds")
         wait_until(
@@ -122,7 +122,7 @@ def pause_holders_of_remainder_for_ten_rounds(network):
 def wipe_every_copy_of_remainder_inputs(network):
     """This exceeds the fault model. The loss is recorded once, after 8 rounds, and training continues."""
     network.wait_for_rounds(2)
-    with delay_remainders(network, network.outbound_names[0]) as merges:
+    with delay_remainders(network) as merges:
         round_number = network.get_status()["round"]
         # Only this clinic's own copies can restore the heads. It serves them once its fit may continue.
         directory = Path(network.nodes[network.outbound_names[0]].state_directory, "checkpoints")

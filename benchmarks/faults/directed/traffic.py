@@ -244,6 +244,8 @@ def wipe_coordinator_until_recovery_waits(network):
             wait_until(is_active, period_s + TIMEOUT_S, "the recovery")
             delay_s = max(delay_s, time.monotonic() - wiped_at)
             wait_count += time.monotonic() - wiped_at > 10
+            assert wipe_count > 1 or not wait_count, "the first recovery waited"
+        assert wait_count, f"none of {wipe_count} recoveries waited"
         byte_count, period_count = get_byte_count(), max((time.monotonic() - started_at) / period_s, 1)
     assert byte_count < period_count * network.get_status()["allowance_bytes"], (
         f"P3: {byte_count} server bytes"
