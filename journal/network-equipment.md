@@ -12,6 +12,13 @@
 
 Catching the filter's error was rejected: the block itself was the second fault.
 
+## Trial
+
+One run, with every process stripped of its capabilities: HAProxy on port 443 routed by server name to a coordinator, a standby and four clinics, with a health check every 0.2 s. A fifth clinic used
+an HTTP proxy, and a sixth was behind nftables NAT. All six saved contributions. After a kill of the coordinator, the standby had them all in 0.3 s, and rounds went on after a restart of HAProxy.
+
+**Open.** A client that floods bare handshakes with a valid key can be slowed only by its address, so it delays the commands of others behind the same balancer.
+
 ## Stalls behind a proxy
 
 A probe waits in the proxy behind the upload, while the kernel reports it as delivered. A longer timeout alone cannot work, because the wait is the proxy's
