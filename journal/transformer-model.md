@@ -48,6 +48,9 @@ had 23 hospitals of one practice and none of the other. The gain is small all th
 
 Without a conflict, the hospitals' biases cause splits that gain nothing. Removing each clinic's bias from its residuals ended those, but the matcher then found no groups under the swap either.
 
+On generated triage notes with conflicting practices (24 clinics, 4,472 notes), the model scored 55.9, or 55.6 without routed experts, and the built-in model 60.8. The cause was not
+examined. Unlike the built-in model, it has no ordered label basis in training, no adaptive priors and no term weights in its routed experts. BANKING77 scored 94.5.
+
 **Next.** Split the general expert, which gained 1.7 points with the true cohorts in the preliminary study. That needs a signature that does not vanish after the split, held-out notes
 that it does not train on, and a score that includes the personal bias.
 
