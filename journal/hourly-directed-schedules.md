@@ -13,3 +13,6 @@ so a clinic earns 315 bytes a second. Each schedule restarts every node, and a n
 
 **Not tried.** A grant for each committed epoch, halving within a round, would pay for the sessions and the resumed round after a takeover. It needs the round's first epoch in the ledger's
 state, and a share of the round's grant.
+
+**A further bug.** `fail_nodes_during_promotions` failed once. A wiped coordinator began to load the shared parts, other traffic took the tokens, and the round whose grant would have paid waited for that load.
+The round now opens without a shared step. `tests/deterministic/test_starved_shared_load.py` reproduces it.

@@ -17,6 +17,7 @@ from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.unmasking import fetch_mask_sum
+from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
@@ -149,7 +150,7 @@ class SharedReducer:
                 self._cache.find_weights(head.digest) or self._has_tokens_for_load()
             ):
                 self._set_sample_size(None)
-                if weights := await self._load_head():
+                if weights := await self._load_head_before_round():
                     tensors = self._layout.view_tensors(weights.data)
                     requested_size = self._aggregator.get_sample_size(round_number, tensors)
                     shapes = self._aggregator.get_update_shapes(tensors) if requested_size else {}
@@ -165,6 +166,15 @@ class SharedReducer:
             )
             logger.warning(message, current.number)
         return current.number
+
+    async def _load_head_before_round(self) -> Transfer | None:
+        """Other traffic can take the load's tokens. The round then opens without it, and brings new ones."""
+        async with asyncio.TaskGroup() as tasks:
+            load = tasks.create_task(self._load_head())
+            while not (await asyncio.wait([load], timeout=STALL_S))[0]:
+                if not self._has_tokens_for_load():
+                    self._set_sample_size(0)
+        return load.result()
 
     def _has_tokens_for_load(self) -> bool:
         return self._limiter.count_tokens(TokenPriority.BULK) >= self._layout.file_size

@@ -1,0 +1,31 @@
+"""A coordinator's tokens run out while it loads the shared parts, and only a round's grant brings more."""
+
+from peermoe.coordinator.core.events import RoundRequested
+from peermoe.transport.limiter import Priority
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
+
+
+def test_round_opens_without_the_shared_parts():
+    with open_network(0, 7, 8, clinic_allowance_bytes=4e6, shared_length=5000) as network:
+        for node in network.coordinators:
+            node.stop_process()
+        (active := network.coordinators[0]).start_process({})
+
+        def is_loading():
+            return any(item._inflows.flows for item in active.service.endpoint.connections)
+
+        while not (find_active(network) and is_loading()):
+            assert network.world.now < 100
+            network.world.run_until(network.world.now + 0.001)
+
+        def spend_bulk_tokens():
+            for node in (active, *network.clinics.values()):
+                limiter = node.service.endpoint.link.limiter
+                byte_count = node.process.run_function(limiter.count_tokens, Priority.BULK)
+                if not active.service.get_core().view.state.is_round_open:
+                    node.process.run_function(limiter.charge_bytes, max(byte_count, 0))
+
+        network.inject_faults = spend_bulk_tokens
+        active.process.run_function(active.service.get_core().send_event, RoundRequested(3))
+        network.run_until(lambda: network.find_result(3), timeout_s=30)
