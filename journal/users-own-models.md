@@ -34,3 +34,8 @@ LoRA on MiniLM, 8 NEISS hospitals, 20 rounds, 200 test notes each, one run on 14
 
 The gain is within the noise of one run. Nothing was tuned. A personal bias was not tried, because the adapter's personal fit runs the whole module for 8 passes;
 caching the frozen activations for that fit is the next step. `examples/torch_moe.py` stays, because existing networks name it as their factory.
+
+## Installing beside transformers
+
+Moving to tokenizers 0.x made the extras install beside transformers 5.24. Release 5.27 also needs huggingface-hub 2.4 or later. With `HF_HUB_ETAG_TIMEOUT=1500000000`,
+downloads raised `OverflowError` in 12 of 12 tries with 2.4, 2.6, 2.8 and 2.9, so the fault is not that of 2.10 alone, and the limit `<2` stays. Capping that timeout would lift it.
