@@ -1,6 +1,9 @@
 PYTHON ?= python3
 VENV ?= .venv
 
+# A simulated schedule depends on the order of sets, and is reproducible only with a fixed hash seed.
+test test-all: export PYTHONHASHSEED ?= 0
+
 .PHONY: demo test test-all test-long-faults test-lower-bounds lint
 
 demo: $(VENV)/.installed

@@ -31,6 +31,12 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.location[0] not in SLOWEST_FILES)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def randomise_child_hashes():
+    """Real nodes must agree although their hash seeds differ, so they do not inherit the Makefile's."""
+    os.environ.pop("PYTHONHASHSEED", None)
+
+
 @pytest.fixture
 def start_cluster(tmp_path_factory):
     """Return a function with the arguments of `LocalCluster`, whose clusters stop after the test."""
