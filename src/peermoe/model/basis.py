@@ -1,5 +1,8 @@
 """A large matrix's public basis: its changes are `coordinates @ basis`. See journal/public-basis.md."""
 
+import functools
+import math
+from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
@@ -8,21 +11,119 @@ from blake3 import blake3
 from peermoe.model.factors import Factors, Matrix
 
 _CONTEXT: Final = "peermoe basis 1"
+# Elements of a block of rows, whose temporaries stay in the L2 cache.
+_BLOCK_LENGTH: Final = 1 << 16
+# A basis along a longer axis takes too much memory to keep one for each expert.
+_MAX_CACHED_LENGTH: Final = 1 << 14
 
 
-def create_basis(rank: int, column_count: int, seed: int, expert: int, name: str) -> Matrix:
-    """Return `min(rank, column_count)` orthogonal rows. Each column has one non-zero entry, +1 or -1.
+@dataclass(frozen=True)
+class Coordinates:
+    """A tensor's change, given on the basis of the version that was trained."""
 
-    An element of `coordinates @ basis` is therefore one coordinate or its negation, without rounding in any
-    BLAS library. At full rank the basis is a signed permutation. It depends only on the arguments.
+    values: Matrix
+
+
+class VersionTensors(dict[str, Matrix]):
+    """A version's weights, with the generation of its bases."""
+
+    generation = 0
+
+
+def get_generation(tensors: object) -> int:
+    """Return how many folds precede the version whose weights are `tensors`."""
+    return getattr(tensors, "generation", 0)
+
+
+def get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int]:
+    return (shape[0], math.prod(shape[1:])) if len(shape) > 1 else (1, math.prod(shape))
+
+
+def count_group_sizes(length: int, rank: int) -> Matrix:
+    return (length // rank + (np.arange(rank) < length % rank)).astype(np.float32)
+
+
+class Basis:
+    """Divides the indices of a matrix's `axis` into `rank` groups, and gives each index a sign.
+
+    An element of a change is one coordinate or its negation, so it has no rounding error on any machine. The
+    basis vectors are orthogonal, and at full rank a signed permutation. They depend only on the arguments.
     """
-    rank = min(rank, column_count)
-    hasher = blake3(f"{seed} {expert} {name}".encode(), derive_key_context=_CONTEXT)
-    keys = np.frombuffer(hasher.digest(8 * column_count), "<u8")
-    columns = np.argsort(keys, kind="stable")
-    basis = np.zeros((rank, column_count), np.float32)
-    basis[np.arange(column_count) % rank, columns] = np.where(keys[columns] & 1, 1, -1)
-    return basis
+
+    def __init__(
+        self,
+        shape: tuple[int, ...],
+        axis: int,
+        rank: int,
+        seed: int,
+        expert: int,
+        name: str,
+        generation: int = 0,
+    ) -> None:
+        self.shape, self.axis = get_matrix_shape(shape), axis
+        length = self.shape[axis]
+        self.rank = rank = min(rank, length)
+        self.coordinate_shape = (self.shape[0], rank) if axis else (rank, self.shape[1])
+        label = f"{seed} {expert} {name}" + (f"\0{generation}" if generation else "")
+        keys = np.frombuffer(blake3(label.encode(), derive_key_context=_CONTEXT).digest(8 * length), "<u8")
+        self._order = np.argsort(keys, kind="stable").astype(np.int32)
+        self.groups = np.empty(length, np.int32)
+        self.groups[self._order] = np.arange(length) % rank
+        self.signs = np.where(keys & 1, 1, -1).astype(np.int8)
+        self.counts = count_group_sizes(length, rank)
+
+    def build_matrix(self) -> Matrix:
+        """Return the basis vectors as rows."""
+        matrix = np.zeros((self.rank, len(self.groups)), np.float32)
+        matrix[self.groups, np.arange(len(self.groups))] = self.signs
+        return matrix
+
+    def expand_coordinates(self, coordinates: Matrix) -> Matrix:
+        self.add_coordinates(coordinates, matrix := np.zeros(self.shape, np.float32))
+        return matrix
+
+    def add_coordinates(self, coordinates: Matrix, matrix: Matrix) -> None:
+        """Add the change that `coordinates` describe to `matrix`, in place."""
+        signed = np.concatenate([coordinates, -coordinates], axis=self.axis)
+        indices = self.groups + self.rank * (self.signs < 0)
+        step = max(1, _BLOCK_LENGTH // self.shape[1])
+        for rows in (slice(start, start + step) for start in range(0, len(matrix), step)):
+            matrix[rows] += signed[rows].take(indices, axis=1) if self.axis else signed[indices[rows]]
+
+    def sum_groups(self, matrix: Matrix) -> Matrix:
+        """Return each group's signed sum along `axis`. The other axis may have any length."""
+        rows = (matrix.T if self.axis else matrix)[self._order] * self.signs[self._order, None]
+        whole_count = len(rows) // self.rank * self.rank
+        sums = rows[:whole_count].reshape(len(rows) // self.rank, self.rank, rows.shape[1]).sum(axis=0)
+        sums[: len(rows) - whole_count] += rows[whole_count:]
+        return np.ascontiguousarray(sums.T if self.axis else sums, np.float32)
+
+    def project_matrix(self, matrix: Matrix | Factors) -> Matrix:
+        """Return the coordinates whose change is nearest to `matrix`."""
+        if not isinstance(matrix, Factors):
+            sums = self.sum_groups(matrix.reshape(self.shape))
+        elif self.axis:
+            sums = matrix.left @ self.sum_groups(matrix.right)
+        else:
+            sums = self.sum_groups(matrix.left) @ matrix.right
+        return np.asarray(sums / (self.counts if self.axis else self.counts[:, None]), np.float32)
+
+
+_get_cached_basis: Final = functools.lru_cache(2048)(Basis)
+
+
+def get_basis(
+    shape: tuple[int, ...], axis: int, rank: int, seed: int, expert: int, name: str, generation: int = 0
+) -> Basis:
+    create = _get_cached_basis if get_matrix_shape(shape)[axis] <= _MAX_CACHED_LENGTH else Basis
+    return create(shape, axis, rank, seed, expert, name, generation)
+
+
+def create_basis(
+    rank: int, column_count: int, seed: int, expert: int, name: str, generation: int = 0
+) -> Matrix:
+    """Return the `min(rank, column_count)` vectors of a basis along the columns, as rows."""
+    return get_basis((column_count,), 1, rank, seed, expert, name, generation).build_matrix()
 
 
 def project_matrix(matrix: Matrix | Factors, basis: Matrix) -> Matrix:
