@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Final, Protocol
+from typing import Any, Final, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -31,6 +31,16 @@ SHARED: Final = -1
 FROZEN: Final = -2
 
 
+class Rank(NamedTuple):
+    """A tensor's number of basis vectors along one axis of the matrix `(shape[0], prod(shape[1:]))`.
+
+    A vector is a matrix with one row. With rank 0, no trainer changes the tensor.
+    """
+
+    axis: int
+    rank: int
+
+
 class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     """What all nodes of a network must agree on. It is data: no code travels with it."""
 
@@ -44,8 +54,13 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     frozen_shapes: Shapes | msgspec.UnsetType = msgspec.UNSET
     # Expert tensors that every encoding carries as float32.
     exact_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    # Under `lowrank`, the rank that is known to suffice. Unset, each delta gets the rank that it needs.
+    # Needed only to decode what releases before 0.3.0 stored.
     update_rank: int | msgspec.UnsetType = msgspec.UNSET
+    # Under `lowrank`, each expert's ranks by tensor. The last entry applies to all further experts, and a
+    # tensor without a rank is dense. Unset, `ranks.py` chooses them.
+    ranks: tuple[dict[str, Rank], ...] | msgspec.UnsetType = msgspec.UNSET
+    # A lineage's merges between two folds, each of which changes its bases. 0 means never.
+    fold_interval: int | msgspec.UnsetType = msgspec.UNSET
     # Unset means the shipped vocabulary.
     vocabulary: Vocabulary | msgspec.UnsetType = msgspec.UNSET
     # The free text's column, then the structured ones; see `peermoe.columns`. Unset, a clinic's
