@@ -13,6 +13,7 @@ BYTES_PER_MEGABIT = 125_000
 
 MAX_DOMAIN_LENGTH = 63
 DomainName = Annotated[str, Meta(min_length=1, max_length=MAX_DOMAIN_LENGTH)]
+Role = Literal["clinic", "storage"]
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Address = Annotated[str, Meta(pattern=r"^([^\s:]+|\[[\w:.%-]+\]):\d{1,5}$", max_length=259)]
@@ -172,6 +173,13 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         return msgspec.convert(values, config_type, dec_hook=resolve_path)
     except msgspec.MsgspecError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error
+
+
+def parse_domain(text: str) -> str:
+    """Domains that differ only in letter case or in surrounding spaces are the same."""
+    if not 0 < len(domain := text.strip().casefold()) <= MAX_DOMAIN_LENGTH:
+        raise InputError(f"the domain is {text[:80]!r}; expected 1 to {MAX_DOMAIN_LENGTH} characters")
+    return domain
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -4,15 +4,15 @@ from collections import Counter
 
 import pytest
 
-from peermoe.coordinator.core.fleet import Fleet, Member
+from peermoe.coordinator.core.fleet import Member
 from peermoe.model.protocol import SHARED
 from peermoe.transport.endpoint import Peer
-from tests.coordinator.test_placement import create_empty_placement
+from tests.coordinator.test_placement import create_empty_placement, create_fleet
 
 
 @pytest.mark.parametrize(("later_mbps", "expected_prefix"), [(1000, "later"), (25, "first")])
 def test_only_much_faster_peers_replace_the_first_holders(later_mbps, expected_prefix):
-    fleet = Fleet(now=0)
+    fleet = create_fleet()
     placement = create_empty_placement(fleet)
     for prefix, mbps in (("first", 20), ("later", later_mbps)):
         for name in (f"{prefix}-{index}" for index in range(4)):
@@ -26,7 +26,7 @@ def test_only_much_faster_peers_replace_the_first_holders(later_mbps, expected_p
 
 
 def test_no_pair_of_holders_shares_most_of_its_groups():
-    fleet = Fleet(now=0)
+    fleet = create_fleet()
     placement = create_empty_placement(fleet)
     for name in (f"clinic-{index:04d}" for index in range(100)):
         fleet.members[name] = Member(name, Peer(name, f"{name}:1"), 1000, 1000, is_live=True)

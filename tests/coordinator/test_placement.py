@@ -5,12 +5,17 @@ from msgspec.structs import replace
 
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet
+from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.placement import Placement
 from peermoe.coordinator.core.stragglers import update_speeds
 from peermoe.data.links import assign_links
 from peermoe.ledger.state import create_state
 from peermoe.protocol.control import Health, Hello
 from tests.ledger.builders import create_genesis
+
+
+def create_fleet():
+    return Fleet(Outbox(create_state(create_genesis())), now=0)
 
 
 def create_empty_placement(fleet, encoding="int4"):
@@ -23,7 +28,7 @@ def create_empty_placement(fleet, encoding="int4"):
 
 
 def create_placement(clinic_count, profile="reference", encoding="int4"):
-    fleet, spec = Fleet(0.0), create_genesis().model
+    fleet, spec = create_fleet(), create_genesis().model
     placement = create_empty_placement(fleet, encoding)
     for index, link in enumerate(assign_links(profile, clinic_count, seed=1)):
         hello = Hello(

@@ -20,6 +20,7 @@ from peermoe.config import (
     RoundConfig,
     format_address,
     load_config,
+    parse_domain,
     split_address,
 )
 from peermoe.data.proposal import declare_columns
@@ -365,7 +366,7 @@ def join_as_clinic(
         listen_address=listen,
         advertised_address=address,
         disk_limit_mb=disk_limit_mb,
-        domain=domain,
+        domain=None if domain is None else parse_domain(domain),
         initial_model_file=from_export.absolute() if from_export else None,
         model=model and resolve_factory(model, Path.cwd()),
         encoder_directory=encoder and encoder.absolute(),

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from peermoe.config import MAX_DOMAIN_LENGTH
 from peermoe.coordinator.core import events
 from peermoe.coordinator.dashboard.links import create_link
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
@@ -56,6 +57,12 @@ class _Revocation(msgspec.Struct):
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=600)] = HTTP_TIMEOUT_S
 
 
+class _DomainChange(msgspec.Struct, forbid_unknown_fields=True):
+    clinics: Annotated[list[str], msgspec.Meta(min_length=1)]
+    # None restores the domain in each clinic's configuration.
+    domain: Annotated[str, msgspec.Meta(pattern=r"\S", max_length=MAX_DOMAIN_LENGTH)] | None
+
+
 class CoordinatorApi:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
@@ -75,6 +82,7 @@ class CoordinatorApi:
                 web.get("/v1/rounds", self._get_rounds),
                 web.get("/v1/fleet", self._get_fleet),
                 web.post("/v1/accept-loss", self._accept_loss),
+                web.post("/v1/domains", self._assign_domain),
                 web.post("/v1/revocations", self._revoke_node),
                 *ReleaseApi(service).list_routes(),
                 *self.tokens.list_routes(),
@@ -193,6 +201,15 @@ class CoordinatorApi:
         else:
             raise RefusalError("not_found", "no clinic has reported a record that the ledger lacks")
         return create_json_response({"loss": describe_loss(loss)})
+
+    @Operation("Set the failure domain of enrolled nodes", body=_DomainChange)
+    async def _assign_domain(self, request: web.Request) -> web.Response:
+        body = await decode_body(request, _DomainChange)
+        event = events.DomainRequested(body.clinics, body.domain and body.domain.strip().casefold())
+        recorded = self._service.get_core().send_event(event)[-1]
+        assert isinstance(recorded, events.Recorded)
+        await self._service.wait_for_commit()
+        return create_json_response(recorded.records[0][1])
 
     async def _record_revocation(self, body: _Revocation) -> Record:
         get_time = asyncio.get_running_loop().time

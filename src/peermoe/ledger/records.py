@@ -7,6 +7,7 @@ from typing import Any, Final, Literal, Protocol
 import msgspec
 
 from peermoe.blobs.merge_rule import NormHistory
+from peermoe.config import Role
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.storage.json_files import read_json_file
 
@@ -147,8 +148,26 @@ class TokenRevoked(_Record, frozen=True, kw_only=True, tag="token_revoked"):
 
 
 class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
+    """A new process has started, with these declarations."""
+
     clinic: str
     key: str
+    domain: str | None = None
+    role: Role = "clinic"
+    witness: str | None = None
+
+
+class DomainAssigned(_Record, frozen=True, kw_only=True, tag="domain_assigned"):
+    """The operator's choice replaces the clinics' own declaration. None restores that."""
+
+    clinics: tuple[str, ...]
+    domain: str | None
+
+
+class DomainsAvailable(_Record, frozen=True, kw_only=True, tag="domains_available"):
+    """From now on, these are the domains in which some member can hold a copy."""
+
+    domains: tuple[str, ...]
 
 
 class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"):
@@ -405,6 +424,8 @@ Record = (
     | InvitationsChanged
     | InvitationsWithdrawn
     | ClinicJoined
+    | DomainAssigned
+    | DomainsAvailable
     | ClinicExcluded
     | RoundOpened
     | RoundClosed

@@ -12,6 +12,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.deltas import DeltaIndex
+from peermoe.ledger.domains import DomainIndex
 from peermoe.ledger.example_counts import ExampleCountIndex
 from peermoe.ledger.invitations import InvitationIndex
 from peermoe.ledger.legacy import LegacyIndex
@@ -99,6 +100,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     claim_cutoffs_ms: dict[str, int] = {}
     api_tokens: TokenIndex = msgspec.field(default_factory=TokenIndex)
     joined_sequences: dict[str, int] = {}
+    domains: DomainIndex = msgspec.field(default_factory=DomainIndex)
     # clinic that awaits its revocation -> whether that keeps its contributions
     excluded_clinics: dict[str, bool] = {}
     # clinic with training on that has had notes -> False if those last used or selected no expert
@@ -151,6 +153,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
 
     def get_keys(self, role: str, name: str) -> set[str]:
         return self.keys.get(role, {}).get(name, set())
+
+    def list_clinics(self) -> set[str]:
+        """Return the members that are no storage peers."""
+        return self.joined_sequences.keys() - self.domains.storage_peers
 
     def has_had_host(self, witness: str) -> bool:
         """A key in the genesis record shows no host until it is revoked."""
@@ -336,6 +342,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.ClinicJoined():
                 self._add_key("clinic", record.clinic, record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
+                self.domains.add_join(record)
+            case records.DomainAssigned():
+                _check_rule(self.keys.get("clinic", {}).keys() >= set(record.clinics), "not enrolled", record)
+                self.domains.add_assignment(record)
+            case records.DomainsAvailable():
+                self.domains.available = set(record.domains)
             case records.ClinicExcluded():
                 _check_rule(record.clinic in self.joined_sequences, "not a member", record)
                 self.excluded_clinics[record.clinic] = record.keeps_contributions
@@ -428,6 +440,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         self.invitations.add_revocation(self.sequence + 1, record)
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
+            self.domains.remove_member(record.name)
             self.excluded_clinics.pop(record.name, None)
             self.trainers.pop(record.name, None)
             self.trainers_without_notes.discard(record.name)
@@ -460,6 +473,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if self.get_lineage(clinic, expert) != record.lineage:
             _reject_record("wrong lineage", record)
         self._check_holders(record.holders, clinic, record)
+        _check_rule(self.domains.is_spread(record.holders, clinic), "the holders share a domain", record)
         try:
             base = self.check_base(record.lineage, record.base_version, record.base_digest)
         except RefusalError as error:
@@ -489,6 +503,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_rule(merged_ids <= chain.pending.keys(), "a contribution is not saved and unmerged", record)
         _check_rule(
             all(0 < entry.coefficient <= 1 for entry in record.contributions), "bad coefficient", record
+        )
+        _check_rule(
+            not merged_ids or self.domains.is_spread(record.holders), "the roots share a domain", record
         )
         is_merge = bool(merged_ids) or record.expert == SHARED
         _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)

@@ -13,7 +13,7 @@ from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Count
 from peermoe.blobs.plan import Plan, SumNode
 from peermoe.blobs.store import Digest, Pin
-from peermoe.config import Address, DomainName
+from peermoe.config import Address, DomainName, Role
 from peermoe.data.exports import ExportProblem
 from peermoe.ledger.losses import Evidence, ReportedNumber
 from peermoe.ledger.promotions import Adoption, Promotion
@@ -81,6 +81,8 @@ class Hello(_Message, frozen=True):
     domain: DomainName | None = None
     # Without the numbers that `versions` has.
     evidence: Evidence = Evidence()
+    role: Role = "clinic"
+    witness: ShortText | None = None
 
 
 class Lost(_Message, frozen=True):

@@ -1,26 +1,47 @@
-"""Keeps the two holders of every blob in different failure domains."""
+"""Chooses holders in different failure domains, and records which domains are available."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
+from peermoe.coordinator.core.outbox import Outbox
 from peermoe.data.links import spread_domains
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import DomainAssigned, DomainsAvailable
 
 
 class FailureDomains:
-    """A clinic that declares no domain is a domain of its own."""
+    """A clinic without a domain is a domain of its own."""
 
-    def __init__(self, can_hold: Callable[[str], bool]) -> None:
-        self.declared: dict[str, str] = {}
+    def __init__(self, outbox: Outbox, can_hold: Callable[[str], bool]) -> None:
+        self.declared = outbox.state.domains.by_clinic
+        self._outbox = outbox
         self._can_hold = can_hold
         # By declared domain, or by the empty string.
         self._inbound_names: dict[str, set[str]] = defaultdict(set)
 
-    def set_domain(self, name: str, domain: str | None, is_inbound: bool) -> None:
-        self._inbound_names[self.declared.pop(name, "")].discard(name)
-        if domain:
-            self.declared[name] = domain.casefold()
+    def index_member(self, name: str, is_inbound: bool) -> None:
+        """Call it after each change of the member's domain or address."""
+        for names in self._inbound_names.values():
+            names.discard(name)
         if is_inbound:
             self._inbound_names[self.declared.get(name, "")].add(name)
+
+    def assign_domain(self, names: Sequence[str], domain: str | None) -> None:
+        members = self._outbox.state.keys.get("clinic", {})
+        if unknown := ", ".join(repr(name[:64]) for name in names if name not in members):
+            raise RefusalError("unknown_node", f"no enrolled clinic is named {unknown}")
+        self._outbox.append_record(DomainAssigned(clinics=tuple(sorted(set(names))), domain=domain))
+        for name in names:
+            self.index_member(name, any(name in inbound for inbound in self._inbound_names.values()))
+
+    def record_availability(self) -> None:
+        available = {
+            domain
+            for domain, names in self._inbound_names.items()
+            if domain and any(map(self._can_hold, names))
+        }
+        if available != self._outbox.state.domains.available:
+            self._outbox.append_record(DomainsAvailable(domains=tuple(sorted(available))))
 
     def list_neighbours(self, names: Iterable[str]) -> set[str]:
         """Return the inbound clinics in the declared domains of `names`."""
@@ -30,20 +51,30 @@ class FailureDomains:
     def spread_names(self, names: Iterable[str]) -> list[str]:
         return spread_domains(names, self.declared.get) if self.declared else list(names)
 
-    def choose_holders(self, names: Iterable[str], author: str = "") -> tuple[str, ...]:
-        """Return two of `names`, or fewer if the blob needs another copy."""
-        holders = self.spread_names(names)[:2]
-        return tuple(holders[:1] if self.needs_other_domain(holders, author) else holders)
+    def choose_holders(self, names: Iterable[str], author: str = "", count: int = 2) -> tuple[str, ...]:
+        """Return `count` of `names` that pass the ledger's rule now, or fewer if another copy is needed."""
+        holders = self.spread_names(names)[:count]
+        if self.needs_other_domain(holders, author, count):
+            return tuple(holders[: self._count_domains(holders)])
+        if not self._outbox.state.domains.is_spread(holders, author):
+            self.record_availability()
+        return tuple(holders)
 
     def is_one_domain(self, holders: Sequence[str]) -> bool:
         domain = self.declared.get(holders[0]) if holders else None
         return domain is not None and all(self.declared.get(name) == domain for name in holders)
 
-    def needs_other_domain(self, holders: Sequence[str], author: str = "") -> bool:
-        """Whether `holders` share one domain, although a clinic of another could hold a copy."""
-        return self.is_one_domain(holders) and any(
-            name != author and self._can_hold(name)
-            for other, names in self._inbound_names.items()
-            if other != self.declared[holders[0]]
+    def needs_other_domain(self, holders: Sequence[str], author: str = "", count: int = 2) -> bool:
+        """Whether `holders` span fewer than `count` domains, although a clinic of another could hold."""
+        if not self.declared or self._count_domains(holders) >= min(count, len(holders)):
+            return False
+        used = set(map(self.declared.get, holders))
+        return any(
+            name != author and name not in holders and self._can_hold(name)
+            for domain, names in self._inbound_names.items()
+            if domain not in used
             for name in names
         )
+
+    def _count_domains(self, names: Iterable[str]) -> int:
+        return len({self.declared.get(name) or (name,) for name in names})

@@ -147,6 +147,12 @@ class PauseRequested(_Item, frozen=True):
     is_paused: bool
 
 
+class DomainRequested(_Item, frozen=True):
+    clinics: Sequence[str]
+    # None restores the clinics' own declarations.
+    domain: str | None
+
+
 class RoundRequested(_Item, frozen=True):
     """It is not recorded, so the driver repeats it until `round` has opened."""
 
@@ -182,6 +188,7 @@ class RollbackRequested(_Item, frozen=True):
 OperatorEvent = (
     EnrolmentDecided
     | PauseRequested
+    | DomainRequested
     | RoundRequested
     | ReleaseRequested
     | ReleaseDeletionRequested

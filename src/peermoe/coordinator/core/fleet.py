@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from peermoe.coordinator.core.domains import FailureDomains
 from peermoe.coordinator.core.isolation import find_isolated_clinics
+from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.promotions import Promotion
 from peermoe.protocol.control import Health, Hello
 from peermoe.transport.endpoint import Peer
@@ -75,7 +76,7 @@ class PendingRevocation:
 
 
 class Fleet:
-    def __init__(self, now: float) -> None:
+    def __init__(self, outbox: Outbox, now: float) -> None:
         self.now = now
         self.started_at = now
         self.last_connected_at = now
@@ -89,13 +90,13 @@ class Fleet:
         self.unreachable_peers: dict[str, tuple[str, ...]] = {}
         self.isolated_names: set[str] = set()
         self.problem_counts: Counter[str] = Counter()
-        self.domains = FailureDomains(self.can_hold)
+        self.domains = FailureDomains(outbox, self.can_hold)
 
     def connect_member(self, name: str, hello: Hello) -> Member:
         member = self.members.setdefault(name, Member(name, absent_since=self.now))
         member.peer = Peer(name, hello.address) if hello.address else None
         (self.inbound_names.add if member.peer else self.inbound_names.discard)(name)
-        self.domains.set_domain(name, hello.domain, bool(member.peer))
+        self.domains.index_member(name, bool(member.peer))
         member.uplink_mbps, member.downlink_mbps = hello.uplink_mbps, hello.downlink_mbps
         member.has_initial_weights = hello.has_initial_weights
         member.unmasking_key = hello.unmasking_key or b""

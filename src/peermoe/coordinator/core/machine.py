@@ -148,6 +148,7 @@ class CoordinatorMachine:
         if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
             self._fleet.update_isolation()
+            self._fleet.domains.record_availability()
             merging_lineages = self._scheduler.merges.list_merging_lineages()
             self._repairer.repair_holdings(merging_lineages)
             rollbacks.replace_lost_heads(self._context, self._repairer, merging_lineages)
@@ -184,6 +185,10 @@ class CoordinatorMachine:
                         context.outbox.append_record(record)
             case events.PauseRequested(is_paused):
                 releases.set_training_paused(context, is_paused)
+            case events.DomainRequested(clinics, domain):
+                self._fleet.domains.assign_domain(clinics, domain)
+                context.placement.reconsider_domains()
+                context.holdings.unchecked_clinics.update(clinics)
             case events.RoundRequested(number):
                 self._scheduler.request_round(number)
             case events.ReleaseRequested(name):
@@ -227,7 +232,10 @@ class CoordinatorMachine:
             hello.joined_sequence is None or hello.joined_sequence != self._state.joined_sequences.get(name)
         )
         if is_new_process:
-            context.outbox.append_record(ClinicJoined(clinic=name, key=key))
+            domain = (hello.domain or "").strip().casefold() or None
+            context.outbox.append_record(
+                ClinicJoined(clinic=name, key=key, domain=domain, role=hello.role, witness=hello.witness)
+            )
         if hello.has_training_notes and name not in self._state.trainers:
             self._record_trainer(name, True)
         context.outbox.require_commit()

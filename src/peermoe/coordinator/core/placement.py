@@ -100,11 +100,15 @@ class Placement:
         """Rank a clinic that has become live, possibly with a new link or address."""
         if peer := self._fleet.members[name].peer:
             heapq.heappush(self._heap, self._rank_peer(name))
-            self._arrival_count += bool(self._fleet.domains.declared)
+            self.reconsider_domains()
             if self._peers.setdefault(name, peer) != peer:
                 self._peers[name] = peer
                 for group in (group for groups in self._groups.values() for group in groups):
                     group.rankings = ()
+
+    def reconsider_domains(self) -> None:
+        """Have each group spread its candidates again before its next use."""
+        self._arrival_count += bool(self._fleet.domains.declared)
 
     def list_loaded_peers(self, *, includes_substitutes: bool = True) -> list[str]:
         if includes_substitutes:

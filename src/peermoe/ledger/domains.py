@@ -1,0 +1,62 @@
+"""Each member's failure domain and role, and the rule that copies span domains."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from peermoe.ledger.records import ClinicJoined, DomainAssigned
+
+
+class DomainIndex(msgspec.Struct):
+    """A member without a domain is a domain of its own."""
+
+    by_clinic: dict[str, str] = {}
+    # What each member's configuration declares. The operator's assignment takes precedence.
+    configured: dict[str, str] = {}
+    assigned: dict[str, str] = {}
+    # The domains in which some member can hold a copy.
+    available: set[str] = set()
+    storage_peers: set[str] = set()
+    # witness -> the member that last joined with it
+    witness_hosts: dict[str, str] = {}
+
+    def add_join(self, record: ClinicJoined) -> None:
+        name = record.clinic
+        self._forget_declarations(name)
+        if record.domain:
+            self.configured[name] = record.domain
+        if record.role == "storage":
+            self.storage_peers.add(name)
+        if record.witness:
+            self.witness_hosts[record.witness] = name
+        self._update_domain(name)
+
+    def add_assignment(self, record: DomainAssigned) -> None:
+        for name in record.clinics:
+            self.assigned.pop(name, None)
+            if record.domain:
+                self.assigned[name] = record.domain
+            self._update_domain(name)
+
+    def remove_member(self, name: str) -> None:
+        self._forget_declarations(name)
+        self.assigned.pop(name, None)
+        self._update_domain(name)
+
+    def get_witness_domain(self, witness: str) -> str | None:
+        return self.by_clinic.get(self.witness_hosts.get(witness, ""))
+
+    def is_spread(self, holders: Sequence[str], author: str = "") -> bool:
+        """Holders may share a domain only if they use every available one, except perhaps the author's."""
+        domains = [self.by_clinic[name] for name in holders if name in self.by_clinic]
+        return len(set(domains)) == len(domains) or self.available <= {*domains, self.by_clinic.get(author)}
+
+    def _forget_declarations(self, name: str) -> None:
+        self.configured.pop(name, None)
+        self.storage_peers.discard(name)
+        self.witness_hosts = {key: host for key, host in self.witness_hosts.items() if host != name}
+
+    def _update_domain(self, name: str) -> None:
+        self.by_clinic.pop(name, None)
+        if domain := self.assigned.get(name) or self.configured.get(name):
+            self.by_clinic[name] = domain
