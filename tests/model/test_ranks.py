@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from peermoe.model.protocol import ModelSpec, Rank
-from peermoe.model.ranks import MAX_DEFAULT_COORDINATE_COUNT, choose_ranks, get_matrix_shape
+from peermoe.model.ranks import choose_ranks, get_matrix_shape
 
 
 def create_spec(shapes, name="custom", **fields):
@@ -27,12 +27,18 @@ def test_small_custom_expert_is_dense():
     assert choose_ranks(create_spec({"weight": (500, 500), "bias": (500,), "scale": ()}), 0) == {}
 
 
+def test_custom_model_with_few_experts_keeps_larger_ones_dense():
+    spec = create_spec({"table": (4096, 128), "first": (512, 512)})
+    assert choose_ranks(spec, 0)
+    assert not choose_ranks(msgspec.structs.replace(spec, expert_count=2), 0)
+
+
 @pytest.mark.parametrize("shape", [(2236, 2236), (5_000_000,), (30_000, 128), (128, 64, 9, 9)])
 def test_large_custom_expert_fills_the_coordinate_limit_and_keeps_small_tensors_dense(shape):
     shapes = {"first": shape, "second": shape, "bias": (2236,), "variance": (400_000,)}
     spec = create_spec(shapes, exact_tensors=("variance",))
     assert choose_ranks(spec, 1).keys() == {"first", "second"}
-    assert 0.95 < (count_coordinates(spec, 1) - 400_000) / MAX_DEFAULT_COORDINATE_COUNT <= 1
+    assert 0.95 < (count_coordinates(spec, 1) - 400_000) / 327_680 <= 1
 
 
 def test_last_declared_ranks_apply_to_all_further_experts_after_a_round_trip():

@@ -24,6 +24,13 @@ class Factors:
         return (*self.left.shape[:-1], *self.right.shape[1:])
 
 
+@dataclass(frozen=True)
+class Coordinates:
+    """A tensor's change on the basis of the version that was trained. A dense tensor is its own."""
+
+    values: Matrix
+
+
 @dataclass(frozen=True, eq=False)
 class FactoredMatrix:
     """Seeded initial weights plus a product of factors. Each use generates both, so it holds no values."""

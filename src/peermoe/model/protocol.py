@@ -10,12 +10,14 @@ from numpy.typing import NDArray
 
 from peermoe.columns.declaration import Column, apply_local_declarations
 from peermoe.columns.migration import resolve_column
-from peermoe.model.factors import Factors
+from peermoe.model.factors import Coordinates, Factors
 from peermoe.model.fingerprint import Fingerprint
 from peermoe.text import Vocabulary
 
 Vector = NDArray[np.float32]
 Tensors = Mapping[str, Vector]
+# One tensor's part of a delta.
+Change = Vector | Factors | Coordinates
 Shapes = dict[str, tuple[int, ...]]
 
 # Strings. A model whose attribute `reads_records` is true gets `peermoe.columns.Record`s instead, if

@@ -9,8 +9,9 @@ from typing import Final
 
 from peermoe.model.protocol import ModelSpec, Rank, Shapes
 
-# A clinic's download of 64 such experts stays under 25 MB.
-MAX_DEFAULT_COORDINATE_COUNT: Final = 327_680
+# A custom model's coordinates in one round of a clinic: 8 MB masked, and 22 MB as versions.
+MAX_UPLOADED_COORDINATE_COUNT: Final = 8 * 327_680
+MAX_DOWNLOADED_COORDINATE_COUNT: Final = 64 * 327_680
 # Biases and normalisation layers.
 _MAX_ALWAYS_DENSE_LENGTH: Final = 4096
 
@@ -33,7 +34,9 @@ def choose_ranks(spec: ModelSpec, expert: int) -> dict[str, Rank]:
     if spec.ranks:
         ranks = spec.ranks[min(expert, len(spec.ranks) - 1)]
     else:
-        ranks = _choose_packaged_ranks(spec, shapes, is_routed=expert > 0) or _choose_default_ranks(shapes)
+        ranks = _choose_packaged_ranks(spec, shapes, is_routed=expert > 0) or _choose_default_ranks(
+            spec, shapes
+        )
     return {
         name: rank for name, rank in ranks.items() if name in shapes and rank.rank < shapes[name][rank.axis]
     }
@@ -63,9 +66,13 @@ def _choose_packaged_ranks(spec: ModelSpec, shapes: Shapes, is_routed: bool) -> 
     return {}
 
 
-def _choose_default_ranks(shapes: Shapes) -> dict[str, Rank]:
+def _choose_default_ranks(spec: ModelSpec, shapes: Shapes) -> dict[str, Rank]:
     """The large tensors get equal shares of the coordinates that the smaller ones leave."""
-    ranks, available_count = {}, MAX_DEFAULT_COORDINATE_COUNT
+    trained_count = max(1, min(spec.experts_per_round, spec.expert_count))
+    available_count = min(
+        MAX_UPLOADED_COORDINATE_COUNT // trained_count, MAX_DOWNLOADED_COORDINATE_COUNT // spec.expert_count
+    )
+    ranks = {}
     ascending = sorted(shapes.items(), key=lambda item: (math.prod(item[1]), item[0]))
     for index, (name, shape) in enumerate(ascending):
         length = math.prod(shape)
