@@ -12,10 +12,11 @@ from unittest import mock
 import numpy as np
 
 from peermoe.data.generate import LABELS, generate_clinics
+from peermoe.masking.primitives import KEY_BYTES, KeyPair
+from peermoe.masking.shared_parts import SumTerms, Unmasker, mask_values
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout
-from peermoe.model.masking import KEY_BYTES, SumTerms, Unmasker, mask_values
 from peermoe.model.protocol import SharedAggregator, SharedUpdate, Tensors
 from peermoe.model.registry import create_aggregator, create_spec, load_model
 from peermoe.simulation.network import SimulatedNetwork
@@ -36,7 +37,7 @@ def measure_cpu(update_count: int, update_bytes: int) -> None:
     update = SharedUpdate(
         layout.split_vector(generator.standard_normal(layout.element_count, np.float32)), 10
     )
-    unmaskers = [Unmasker(os.urandom(KEY_BYTES), layout.element_count) for _ in range(3)]
+    unmaskers = [Unmasker(KeyPair(os.urandom(KEY_BYTES)), layout.element_count) for _ in range(3)]
     keys = [unmasker.public_key for unmasker in unmaskers]
 
     def mask_update() -> tuple[aggregation.Residues, list[bytes]]:

@@ -10,6 +10,8 @@ from blake3 import blake3
 
 from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.store import Digest, Pin
+from peermoe.masking.primitives import PublicKey
+from peermoe.masking.shares import SeedSet
 from peermoe.transport.endpoint import Peer
 
 # The `lineage` of the pins of a deferred remainder, which several lineages can lack.
@@ -33,6 +35,22 @@ class Term(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults
     access_key: AccessKey = PUBLIC
     # Set if its change of the model's buffers refers to an older version than the parent.
     omits_buffers: bool = False
+    # In a batch: the integer that replaces `coefficient`, and the seeds that each of `holders` has.
+    multiplier: int = 0
+    known_seeds: tuple[SeedSet, ...] = ()
+
+    def get_keepers(self) -> dict[str, int]:
+        return {peer.name: seeds for peer, seeds in zip(self.holders, self.known_seeds, strict=False)}
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True):
+    """Marks a node whose terms are masked, and were sealed together."""
+
+    # The value of one step of the integer sum.
+    unit: float
+    generation: int
+    # The `Hello.unmasking_key` of each of the terms' holders.
+    keys: dict[str, PublicKey]
 
 
 class SumNode(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +62,7 @@ class SumNode(msgspec.Struct, frozen=True, array_like=True):
     reducers: tuple[Peer, ...] = ()
     # False if the sum only chooses a step, so that its matrices may travel as their strongest directions.
     is_exact: bool = True
+    batch: Batch | None = None
 
     def list_terms(self) -> list[Term]:
         return [*self.terms, *(term for child in self.children for term in child.list_terms())]
@@ -96,8 +115,27 @@ def compute_plan_hash(plan: Plan | SumNode) -> bytes:
     return blake3(msgspec.msgpack.encode(plan)).digest(16)
 
 
+def create_batch_node(
+    terms: Sequence[Term], unit: float, generation: int, keys: dict[str, bytes], roots: Collection[str]
+) -> SumNode:
+    """The peers that hold most of the batch open it: two, or else all roots that are among them."""
+    counts = Counter(peer for term in terms for peer in term.holders)
+    ranked = sorted(
+        counts, key=lambda peer: (2 * counts[peer] <= len(terms), peer.name not in roots, -counts[peer])
+    )
+    reducers = ranked[:2] + [
+        peer for peer in ranked[2:] if peer.name in roots and 2 * counts[peer] > len(terms)
+    ]
+    return SumNode(tuple(terms), (), tuple(reducers), batch=Batch(unit, generation, keys))
+
+
 def build_reduction(
-    terms: Sequence[Term], roots: Collection[str], fan_in: int, sum_size: int, is_exact: bool = True
+    terms: Sequence[Term],
+    roots: Collection[str],
+    fan_in: int,
+    sum_size: int,
+    is_exact: bool = True,
+    batches: Sequence[SumNode] = (),
 ) -> SumNode:
     """Sum each contribution on a peer that already holds it.
 
@@ -117,7 +155,7 @@ def build_reduction(
             group = [term for term in group if term.size > MAX_SMALL_CONTRIBUTION_BYTES]
         if group:
             groups_by_reducer[max(holders, key=ranks.__getitem__)][holders] = group
-    nodes = []
+    nodes = list(batches)
     for reducer, held_groups in sorted(groups_by_reducer.items(), key=lambda item: -held_counts[item[0]]):
         held, counts = list(chain.from_iterable(held_groups.values())), _count_held_terms(held_groups)
         is_own = all(holder.name in roots for holder in counts)

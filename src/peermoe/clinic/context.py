@@ -9,6 +9,7 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.environment import Environment
 from peermoe.ledger.records import NetworkCreated
+from peermoe.masking.primitives import KeyPair
 from peermoe.model.layout import ModelLayout
 from peermoe.runtime.tasks import TaskOwner, Worker
 
@@ -27,3 +28,5 @@ class ClinicContext:
     exchange: BlobExchange
     link: CoordinatorLink
     environment: Environment
+    # New in each process. Other clinics encrypt their masks' seeds to it.
+    key_pair: KeyPair

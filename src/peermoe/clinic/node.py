@@ -40,6 +40,7 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.losses import Evidence
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
+from peermoe.masking.primitives import KEY_BYTES, KeyPair
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from peermoe.protocol.byte_limits import compute_clinic_allowance, estimate_period_s
@@ -120,8 +121,20 @@ class ClinicNode:
         witness_name = environment.network.load_identity(config.witness).name if config.witness else None
         link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
         tasks.start_service(period.store_changes(link))
+        key_pair = KeyPair(environment.get_random_bytes(KEY_BYTES))
         self.context = context = ClinicContext(
-            name, genesis, layout, codec, packages, tasks, worker, store, exchange, link, environment
+            name,
+            genesis,
+            layout,
+            codec,
+            packages,
+            tasks,
+            worker,
+            store,
+            exchange,
+            link,
+            environment,
+            key_pair,
         )
         self.weights = weights = storage.open_weights(environment.open_cache)
         store.free_cache_space = weights.free_disk_space

@@ -9,9 +9,9 @@ from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Priority
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
+from peermoe.masking.shared_parts import Unmasker, mask_values
 from peermoe.model.aggregation import UpdateHeader, quantise_update
 from peermoe.model.layout import Layout
-from peermoe.model.masking import KEY_BYTES, Unmasker, mask_values
 from peermoe.model.protocol import SHARED, SharedUpdate, Tensors
 from peermoe.model.registry import create_aggregator
 from peermoe.protocol.control import MaskSum, SharedOffer, SumMasks, Withdraw
@@ -25,7 +25,7 @@ class SharedUpdates:
         self._aggregator = create_aggregator(context.genesis.model)
         # An update has at most twice the bytes of the shared parts, plus 4 KiB.
         max_element_count = context.layout.shared.file_size // 2 + 1024
-        self._unmasker = Unmasker(context.environment.get_random_bytes(KEY_BYTES), max_element_count)
+        self._unmasker = Unmasker(context.key_pair, max_element_count)
         self.unmasking_key = self._unmasker.public_key
         # One thread, so that the unmasker's check and its record of a round are atomic.
         self._worker = context.environment.create_worker("masks", niceness=_NICENESS)

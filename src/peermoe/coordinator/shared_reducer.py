@@ -19,9 +19,9 @@ from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.unmasking import fetch_mask_sum
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
+from peermoe.masking.shared_parts import SumTerms
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
-from peermoe.model.masking import SumTerms
 from peermoe.model.protocol import SHARED, ModelSpec, SharedAggregator, UpdateSummary
 from peermoe.protocol.byte_limits import MASK_SUM_COUNT
 from peermoe.runtime.tasks import Signal, Worker

@@ -10,8 +10,9 @@ from peermoe.blobs.download import Source
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Priority
 from peermoe.errors import RefusalError
+from peermoe.masking.shared_parts import UNMASKER_COUNT, SumTerms, assign_shares
+from peermoe.masking.shares import list_seed_indices
 from peermoe.model.aggregation import Residues
-from peermoe.model.masking import UNMASKER_COUNT, SumTerms, assign_shares, list_shares
 from peermoe.protocol.control import MaskSum, SumMasks
 from peermoe.transport.connection import Connection
 
@@ -30,7 +31,9 @@ async def fetch_mask_sum(
 
     async def add_shares(index: int, shares: list[int]) -> None:
         connection = available[index]
-        request = SumMasks(terms[index], [0 if share == list_shares(index)[0] else 1 for share in shares])
+        request = SumMasks(
+            terms[index], [0 if share == list_seed_indices(index)[0] else 1 for share in shares]
+        )
         try:
             digest = (await connection.call_peer(request, MaskSum)).digest
             transfer = exchange.start_transfer(

@@ -56,6 +56,8 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     max_staleness: int = MAX_STALENESS
     # The coordinator's bytes in a round, as a share of a full-model exchange.
     allowance_share: float = 0.1
+    # Whether trainers mask their contributions, if the encoding permits it.
+    is_masked: bool = False
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
@@ -188,6 +190,17 @@ class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):
 
 class RoundClosed(_Record, frozen=True, kw_only=True, tag="round_closed"):
     round: int
+
+
+class Masking(msgspec.Struct, frozen=True, gc=False):
+    """What is public about a masked contribution."""
+
+    # The clinic at `position` can decrypt the share `position % 3`, and must never get another.
+    key_holders: tuple[str, ...]
+    # The value of one step of its integers, a power of two.
+    unit: float
+    # Of the basis.
+    generation: int
 
 
 class ContributionSaved(_Record, frozen=True, kw_only=True, gc=False, tag="contribution_saved"):

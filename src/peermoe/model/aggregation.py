@@ -17,7 +17,7 @@ Residues = NDArray[np.uint32]
 
 MIN_TERM_COUNT: Final = 3
 MAX_SCALAR_COUNT: Final = 16
-# A mask and a sum's dither each consist of this many shares; see `masking.py`.
+# A mask and a sum's dither each consist of this many shares; see `peermoe.masking`.
 SHARE_COUNT: Final = 3
 SEED_BYTES: Final = 16
 # A term that exceeds the third largest by more than this factor would be readable in the sum.

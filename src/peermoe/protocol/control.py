@@ -17,10 +17,13 @@ from peermoe.config import Address, DomainName, Role
 from peermoe.data.exports import ExportProblem
 from peermoe.ledger.losses import Evidence, ReportedNumber
 from peermoe.ledger.promotions import Adoption, Promotion
-from peermoe.ledger.records import BlobDigestMixin
+from peermoe.ledger.records import BlobDigestMixin, Masking
+from peermoe.masking.norms import Sketch
+from peermoe.masking.primitives import PublicKey
+from peermoe.masking.shared_parts import Envelope, SumTerms
+from peermoe.masking.shares import SeedSet, ShareIndex
 from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
-from peermoe.model.masking import Envelope, PublicKey, SumTerms
 from peermoe.model.protocol import ModelSpec
 from peermoe.protocol.reports import ChannelComparison
 from peermoe.transport.endpoint import Peer
@@ -53,6 +56,9 @@ class Held(_Message, frozen=True, gc=False):
     access_key: AccessKey = PUBLIC
     # Of a contribution, in bytes.
     size: Count = 0
+    # Of a masked contribution, which has no `norm`. A restored share has no sketch.
+    known_seeds: SeedSet = 0
+    sketch: Sketch = b""
 
 
 class Hello(_Message, frozen=True):
@@ -67,7 +73,7 @@ class Hello(_Message, frozen=True):
     held: list[Held]
     # expert -> the newest version that the clinic has on disk or has been told of
     versions: dict[int, ReportedNumber] = {}
-    # The X25519 key, new in each process, to which clinics seal their mask seeds if this one is an unmasker.
+    # The X25519 key, new in each process, to which other clinics encrypt their masks' seeds.
     unmasking_key: PublicKey | None = None
     # How much later a clinic that has had the same outage may connect.
     redial_s: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
@@ -102,6 +108,9 @@ class Declaration(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_external: bool = False
     # The version of the shared parts with which a trainer has computed the delta.
     shared_version: int | None = None
+    masking: Masking | None = None
+    # Of a masked contribution. The holders' sketches verify it.
+    norm: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
 
     def get_pin(self, clinic: str) -> Pin:
         return Pin(self.expert, self.base_version, self.digest, clinic)
@@ -500,6 +509,8 @@ class Assignment(_Message, frozen=True):
 
     round: int
     holders: dict[int, list[Peer]]
+    # In a masked network, their `Hello.unmasking_key`, unless this session has had it.
+    keys: dict[str, PublicKey] = {}
 
 
 class Holders(_Message, frozen=True, omit_defaults=True):
@@ -507,6 +518,8 @@ class Holders(_Message, frozen=True, omit_defaults=True):
     candidates: list[Peer]
     # That of the `Declare` which this answers.
     number: int = 0
+    # As in `Assignment`.
+    keys: dict[str, PublicKey] = {}
 
 
 class Receipt(_Message, frozen=True, gc=False, omit_defaults=True):
@@ -561,6 +574,20 @@ class Replicate(_Message, frozen=True):
     is_background: bool = False
 
 
+class SendShare(_Message, frozen=True):
+    """Give `recipient` the masked contribution, and those of the share's seeds that this clinic has."""
+
+    pin: Pin
+    recipient: Peer
+    share_index: ShareIndex
+
+
+class AuthoriseBatch(_Message, frozen=True):
+    """The ledger has sealed the terms and multipliers of the `SumNode` with this hash."""
+
+    node_hash: bytes
+
+
 class Prefetch(_Message, frozen=True):
     """The heads of the lineages to which the clinic is to move. Each is answered with `Prefetched`."""
 
@@ -592,6 +619,8 @@ CoordinatorMessage = (
     | Merge
     | StartSum
     | Replicate
+    | SendShare
+    | AuthoriseBatch
     | RoundClosing
     | Prefetch
     | Approval

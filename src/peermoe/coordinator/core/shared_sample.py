@@ -4,8 +4,8 @@ import random
 from collections.abc import Sequence
 
 from peermoe.coordinator.core.fleet import Member
+from peermoe.masking.shared_parts import UNMASKER_COUNT
 from peermoe.model.aggregation import MIN_TERM_COUNT
-from peermoe.model.masking import UNMASKER_COUNT
 
 # Unmaskers rotate among this share of the clinics, those with the fastest uplinks.
 _UNMASKER_POOL_SHARE = 0.1

@@ -1,27 +1,21 @@
 """Masks for shared updates, and the rules under which their weighted sum is disclosed. No I/O.
 
-A clinic adds three AES-CTR streams, the shares, to its update modulo 2^32. Unmasker `i` receives the seeds of
-shares `i` and `i + 1`. Any two unmaskers can therefore cancel the masks of a sum, but one alone knows nothing
-about an update. Any two pairs have an unmasker in common, which answers for one set of terms in a round, so
-no two sums of a round can be subtracted. See journal/secure-aggregation.md.
+A clinic adds three masks to its update modulo 2^32, and each of three unmaskers receives one share. Any two
+pairs of them have an unmasker in common, which answers for one set of terms in a round, so no two sums of a
+round can be subtracted. See journal/secure-aggregation.md.
 
-The sum of each share's masks also has a dither, so that the coordinator never obtains an exact sum.
+The sum of each seed's masks also has a dither, so that the coordinator never obtains an exact sum.
 """
 
-import hashlib
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Annotated, Final
 
 import msgspec
 import numpy as np
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from peermoe.errors import RefusalError
+from peermoe.masking.primitives import KEY_BYTES, TAG_BYTES, KeyPair, compute_hash, expand_seed
+from peermoe.masking.shares import list_seed_indices
 from peermoe.model.aggregation import (
     SEED_BYTES,
     SHARE_COUNT,
@@ -33,16 +27,12 @@ from peermoe.model.aggregation import (
 )
 
 UNMASKER_COUNT: Final = SHARE_COUNT
-KEY_BYTES: Final = 32
 
 # The seed of a share's mask, then that of its dither.
 _SHARE_BYTES: Final = 2 * SEED_BYTES
 # The sender's ephemeral public key, two shares, and the authentication tag.
-_ENVELOPE_BYTES: Final = KEY_BYTES + 2 * _SHARE_BYTES + 16
-# Every AES-GCM key encrypts one message.
-_NONCE: Final = bytes(12)
+_ENVELOPE_BYTES: Final = KEY_BYTES + 2 * _SHARE_BYTES + TAG_BYTES
 
-PublicKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
 Envelope = Annotated[bytes, msgspec.Meta(min_length=_ENVELOPE_BYTES, max_length=_ENVELOPE_BYTES)]
 
 
@@ -56,15 +46,11 @@ class SumTerms(msgspec.Struct, frozen=True, array_like=True):
     multipliers: list[list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]]
 
 
-def list_shares(unmasker_index: int) -> tuple[int, int]:
-    return unmasker_index, (unmasker_index + 1) % UNMASKER_COUNT
-
-
 def assign_shares(missing_shares: Collection[int], unmasker_indices: Sequence[int]) -> dict[int, list[int]]:
     """Return the shares to request of each unmasker, or {} if they cannot cover all."""
     assignment: dict[int, list[int]] = {}
     for share in sorted(missing_shares):
-        index = next((index for index in unmasker_indices if share in list_shares(index)), None)
+        index = next((index for index in unmasker_indices if share in list_seed_indices(index)), None)
         if index is None:
             return {}
         assignment.setdefault(index, []).append(share)
@@ -84,22 +70,20 @@ def mask_values(
         )
     seeds = [get_random_bytes(SEED_BYTES) for _ in range(SHARE_COUNT)]
     dither_seeds = derive_dither_seeds(values, round_number)
-    private_key = X25519PrivateKey.from_private_bytes(get_random_bytes(KEY_BYTES))
-    public_key = private_key.public_key().public_bytes_raw()
+    key_pair, context = KeyPair(get_random_bytes(KEY_BYTES)), _get_context(round_number)
     envelopes = []
     for index, unmasking_key in enumerate(unmasking_keys):
-        cipher = _derive_cipher(private_key, unmasking_key, public_key + unmasking_key, round_number)
-        content = b"".join(seeds[share] + dither_seeds[share] for share in list_shares(index))
-        envelopes.append(public_key + cipher.encrypt(_NONCE, content, None))
-    return values + _expand_seeds(seeds, bytes(values.nbytes)), envelopes
+        content = b"".join(seeds[share] + dither_seeds[share] for share in list_seed_indices(index))
+        envelopes.append(key_pair.public_key + key_pair.encrypt_content(unmasking_key, context, content))
+    return values + _sum_masks(seeds, len(values)), envelopes
 
 
 class Unmasker:
     """Its key exists only in memory, so after a restart it cannot answer for the same round again."""
 
-    def __init__(self, private_bytes: bytes, max_element_count: int) -> None:
-        self._private_key = X25519PrivateKey.from_private_bytes(private_bytes)
-        self.public_key = self._private_key.public_key().public_bytes_raw()
+    def __init__(self, key_pair: KeyPair, max_element_count: int) -> None:
+        self._key_pair = key_pair
+        self.public_key = key_pair.public_key
         self._max_element_count = max_element_count
         self._answered_round = 0
         self._answered_hash = b""
@@ -109,7 +93,7 @@ class Unmasker:
 
         Not thread-safe. Raises RefusalError unless `terms` are the first, or the same, of the latest round.
         """
-        terms_hash = hashlib.sha256(msgspec.msgpack.encode(terms)).digest()
+        terms_hash = compute_hash(b"", msgspec.msgpack.encode(terms))
         if terms.round <= self._answered_round and terms_hash != self._answered_hash:
             raise RefusalError("forbidden", f"another sum was disclosed in round {self._answered_round}")
         is_well_formed = (
@@ -121,11 +105,10 @@ class Unmasker:
             raise RefusalError("forbidden", "a sum needs three distinct updates of comparable weight")
         seed_pairs = [self._open_envelope(envelope, terms.round) for envelope in terms.envelopes]
         self._answered_round, self._answered_hash = terms.round, terms_hash
-        zeros = bytes(4 * sum(terms.sizes))
 
         def iterate_masks() -> Iterator[Residues]:
             for seeds in seed_pairs:
-                yield _expand_seeds([seeds[index][:SEED_BYTES] for index in seed_indices], zeros)
+                yield _sum_masks([seeds[index][:SEED_BYTES] for index in seed_indices], sum(terms.sizes))
 
         total = add_terms(terms.sizes, multipliers, iterate_masks())
         for index in seed_indices:
@@ -134,27 +117,21 @@ class Unmasker:
         return total
 
     def _open_envelope(self, envelope: bytes, round_number: int) -> tuple[bytes, bytes]:
-        sender_key = envelope[:KEY_BYTES]
+        sender_key, ciphertext = envelope[:KEY_BYTES], envelope[KEY_BYTES:]
         try:
-            cipher = _derive_cipher(self._private_key, sender_key, sender_key + self.public_key, round_number)
-            content = cipher.decrypt(_NONCE, envelope[KEY_BYTES:], None)
-        except (InvalidTag, ValueError) as error:
+            content = self._key_pair.decrypt_content(sender_key, _get_context(round_number), ciphertext)
+        except ValueError as error:
             message = f"an envelope is not for this process and round {round_number}"
             raise RefusalError("invalid_envelope", message) from error
         return content[:_SHARE_BYTES], content[_SHARE_BYTES:]
 
 
-def _derive_cipher(
-    private_key: X25519PrivateKey, peer_key: bytes, both_keys: bytes, round_number: int
-) -> AESGCM:
-    secret = private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
-    info = b"peermoe mask seeds 1" + both_keys + str(round_number).encode()
-    return AESGCM(HKDF(SHA256(), KEY_BYTES, None, info).derive(secret))
+def _get_context(round_number: int) -> bytes:
+    return b"peermoe mask seeds 2 %d" % round_number
 
 
-def _expand_seeds(seeds: Sequence[bytes], zeros: bytes) -> Residues:
-    total = np.zeros(len(zeros) // 4, np.uint32)
+def _sum_masks(seeds: Sequence[bytes], length: int) -> Residues:
+    total = np.zeros(length, np.uint32)
     for seed in seeds:
-        encryptor = Cipher(algorithms.AES(seed), modes.CTR(bytes(16))).encryptor()
-        total += np.frombuffer(encryptor.update(zeros), "<u4")
+        total += np.frombuffer(expand_seed(seed, total.nbytes), "<u4")
     return total

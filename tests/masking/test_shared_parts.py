@@ -8,9 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from peermoe.errors import RefusalError
+from peermoe.masking.primitives import KeyPair
+from peermoe.masking.shared_parts import SumTerms, Unmasker, assign_shares, mask_values
+from peermoe.masking.shares import list_seed_indices
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout
-from peermoe.model.masking import SumTerms, Unmasker, assign_shares, list_shares, mask_values
 from peermoe.model.protocol import SharedUpdate
 
 LAYOUT = Layout({"counts": (50,), "empty": (0,), "weights": (4, 500)})
@@ -21,7 +23,7 @@ ROUND = 7
 class MaskedRound:
     def __init__(self, clinic_count=5, seed=0, is_sparse=False):
         generator = np.random.default_rng(seed)
-        self.unmaskers = [Unmasker(os.urandom(32), LAYOUT.element_count) for _ in range(3)]
+        self.unmaskers = [Unmasker(KeyPair(os.urandom(32)), LAYOUT.element_count) for _ in range(3)]
         self.updates = [
             {
                 "counts": generator.poisson(30, 50).astype(np.float32),
@@ -48,7 +50,7 @@ class MaskedRound:
     def unmask_total(self, unmasker_indices):
         total = aggregation.add_terms(SIZES, self.plan.multipliers, self.masked)
         for index, shares in assign_shares(range(3), unmasker_indices).items():
-            seed_indices = [list_shares(index).index(share) for share in shares]
+            seed_indices = [list_seed_indices(index).index(share) for share in shares]
             total -= self.unmaskers[index].sum_masks(self.create_terms(index), seed_indices)
         return total
 
@@ -110,7 +112,7 @@ def test_an_unmasker_answers_for_one_set_in_a_round_even_after_a_restart():
     with pytest.raises(RefusalError, match="not for this process and round 8"):
         unmasker.sum_masks(replace(subset, round=ROUND + 1), [0])
     with pytest.raises(RefusalError, match="not for this process"):
-        Unmasker(os.urandom(32), LAYOUT.element_count).sum_masks(subset, [0])
+        Unmasker(KeyPair(os.urandom(32)), LAYOUT.element_count).sum_masks(subset, [0])
 
 
 @pytest.mark.parametrize(
@@ -148,6 +150,6 @@ def test_a_clinic_cannot_hide_a_large_update_behind_its_mask():
 
 
 def test_a_clinic_refuses_repeated_unmasking_keys():
-    key = Unmasker(os.urandom(32), 1).public_key
+    key = Unmasker(KeyPair(os.urandom(32)), 1).public_key
     with pytest.raises(ValueError, match="3 distinct unmasking keys"):
         mask_values(np.zeros(4, np.uint32), ROUND, [key] * 3, os.urandom)

@@ -1,0 +1,91 @@
+"""Checks a masked contribution's declared norm, from the sketches of any two holders.
+
+A sketch is linear, so two shares' sketches combine to random projections of the contribution. The projection
+follows from the blob's hash: the author cannot choose it, and the coordinator, which never has the blob,
+learns only the norm.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import Annotated, Final
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.errors import RefusalError
+from peermoe.masking.contribution import FRACTION_BITS, MAX_NORM, MaskedBlob
+from peermoe.masking.primitives import compute_hash, expand_seed
+from peermoe.masking.ring import RingVector
+from peermoe.masking.shares import Seeds, get_share_seeds, list_seed_indices
+from peermoe.model.aggregation import SHARE_COUNT, Residues
+
+_PROJECTION_COUNT: Final = 32
+# A sketch keeps the top 16 bits of each projection.
+_DROPPED_BITS: Final = 16
+SKETCH_BYTES: Final = 2 * 2 * _PROJECTION_COUNT
+_CONTEXT: Final = b"peermoe norm sketch 1"
+# Of a product of two factors that are uniform in {-1, 0, 1}.
+_ENTRY_DEVIATION: Final = 2 / 3
+# In steps, the most that the dropped bits add to an estimate.
+_MAX_ROUNDING_ERROR: Final = 2 ** (_DROPPED_BITS - FRACTION_BITS) / _ENTRY_DEVIATION
+# An estimate rarely exceeds the norm by the first ratio, and practically never by the second.
+_USUAL_RATIO, _MAX_RATIO = 1.5, 4.0
+_SHARE_INDICES: Final = {get_share_seeds(index): index for index in range(SHARE_COUNT)}
+
+Sketch = Annotated[bytes, msgspec.Meta(max_length=SKETCH_BYTES)]
+
+
+def compute_sketch(blob: MaskedBlob, share: Seeds) -> bytes:
+    """Return the projections of the blob without the share's masks, and of its second mask."""
+    seed_indices = next(
+        pair for pair in map(list_seed_indices, range(SHARE_COUNT)) if set(pair) == share.keys()
+    )
+    first, second = (RingVector.create_mask(share[index], blob.shape).values for index in seed_indices)
+    remainder = blob.read_vector().values
+    remainder -= first
+    remainder -= second
+    projections = _project_vectors([remainder, second], compute_hash(_CONTEXT, blob.data))
+    return ((projections + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS).astype("<u2").tobytes()
+
+
+def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, bytes]]) -> float | None:
+    """Return the norm to record, or None until `reports` has the seed sets and sketches of two shares.
+
+    Raises RefusalError if the contribution is far larger than `declared_norm`.
+    """
+    sketches = {
+        _SHARE_INDICES[seed_set]: np.frombuffer(sketch, "<i2")
+        for seed_set, sketch in reports
+        if seed_set in _SHARE_INDICES and len(sketch) == SKETCH_BYTES
+    }
+    index = next((index for index in sketches if (index + 1) % SHARE_COUNT in sketches), None)
+    if index is None:
+        return None
+    # The next share's second mask is the one that this share lacks.
+    projections = (
+        sketches[index][:_PROJECTION_COUNT] - sketches[(index + 1) % SHARE_COUNT][_PROJECTION_COUNT:]
+    )
+    deviation = math.ldexp(math.hypot(*projections.tolist()), _DROPPED_BITS - FRACTION_BITS)
+    estimate = unit * (deviation / math.sqrt(_PROJECTION_COUNT) / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR)
+    if math.frexp(unit)[0] != 0.5 or not 0 <= declared_norm <= 2 * MAX_NORM * unit:
+        raise RefusalError("invalid_delta", f"the norm {declared_norm:g} does not fit the unit {unit:g}")
+    if estimate > _MAX_RATIO * declared_norm:
+        message = f"the holders measure a norm of about {estimate:.2g}, but {declared_norm:.2g} is declared"
+        raise RefusalError("invalid_delta", message)
+    return max(declared_norm, estimate / _USUAL_RATIO)
+
+
+def _project_vectors(vectors: list[Residues], seed: bytes) -> NDArray[np.int64]:
+    """Each projection is an outer product, so it needs only 2 x sqrt(length) random factors."""
+    length = len(vectors[0])
+    side = math.isqrt(length) + 1
+    stream = np.frombuffer(expand_seed(seed, 4 * _PROJECTION_COUNT * side), "<u2")
+    left, right = (stream % 3).astype(np.int64).reshape(2, _PROJECTION_COUNT, side) - 1
+    matrix, projections = np.zeros(side * side), []
+    for vector in vectors:
+        matrix[:length] = vector.view(np.int32)
+        # Its partial sums are integers below 2^53, so the product is exact.
+        product = left.astype(np.float64) @ matrix.reshape(side, side)
+        projections.append((product.astype(np.int64) * right).sum(axis=1))
+    return np.concatenate(projections)

@@ -1,0 +1,41 @@
+"""The three seeds of an update's masks, and their 2-of-3 sharing.
+
+Share `i` consists of seeds `i` and `i + 1`. Any two shares cancel the masks, and one alone reveals nothing.
+A set of seeds is written as a bit mask.
+"""
+
+import functools
+import operator
+from collections.abc import Iterable
+from typing import Annotated, Final
+
+import msgspec
+
+from peermoe.model.aggregation import SHARE_COUNT
+
+ALL_SEEDS: Final = (1 << SHARE_COUNT) - 1
+
+SeedSet = Annotated[int, msgspec.Meta(ge=0, le=ALL_SEEDS)]
+ShareIndex = Annotated[int, msgspec.Meta(ge=0, lt=SHARE_COUNT)]
+# seed index -> seed
+Seeds = dict[int, bytes]
+
+
+def list_seed_indices(share_index: int) -> tuple[int, int]:
+    return share_index, (share_index + 1) % SHARE_COUNT
+
+
+def create_seed_set(seed_indices: Iterable[int]) -> int:
+    return sum(1 << index for index in seed_indices)
+
+
+def get_share_seeds(share_index: int) -> int:
+    return create_seed_set(list_seed_indices(share_index))
+
+
+def select_seeds(seeds: Seeds, seed_set: int) -> Seeds:
+    return {index: seed for index, seed in seeds.items() if seed_set >> index & 1}
+
+
+def can_unmask(seed_sets: Iterable[int]) -> bool:
+    return functools.reduce(operator.or_, seed_sets, 0) == ALL_SEEDS
