@@ -78,7 +78,7 @@ class Lineage:
 
     def merge_deltas(self, deltas, is_external=False):
         return self.merge_blobs(
-            [self.codec.encode_delta(delta, is_external) for delta in deltas], not is_external
+            [self.codec.encode_delta(delta, is_dense=is_external) for delta in deltas], not is_external
         )
 
     def measure_lost_share(self):

@@ -28,6 +28,8 @@ MAX_SUM_MAGNITUDE: Final = 1e20
 # Large matrices travel as factors, and everything else as `int4`.
 LOW_RANK: Final = "lowrank"
 DEFAULT_ENCODING: Final = LOW_RANK
+# Trainers send integer coordinates on a public basis, and API deltas travel as `int4`.
+COORDINATES: Final = "coordinates"
 
 HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
 MAGIC: Final = b"PMOE"
@@ -72,8 +74,8 @@ class Encoding:
             np.frombuffer(blob, np.float32, offset=HEADER.size)[:] = vector
             return blob.toreadonly()
         for start, scales, packed in self._iterate_passes(blob, vector.size):
-            blocks = _pad_blocks(vector[start : start + _PASS_LENGTH])
-            peaks = _find_block_peaks(blocks)
+            blocks = pad_blocks(vector[start : start + _PASS_LENGTH])
+            peaks = find_block_peaks(blocks)
             check_magnitude(peaks, limit)
             # The scale is rounded up to bfloat16, so no code exceeds max_code.
             exact_scales = np.maximum(peaks / np.float32(self.max_code), _MIN_SCALE)
@@ -170,7 +172,7 @@ FLOAT32: Final = ENCODINGS["float32"]
 
 def get_encoding(name: str) -> Encoding:
     """Return the encoding of dense values in a network with the encoding `name`."""
-    if name == LOW_RANK:
+    if name in (LOW_RANK, COORDINATES):
         return ENCODINGS["int4"]
     if name not in ENCODINGS:
         raise InputError(f"unknown encoding {name!r}; choose one of {', '.join([LOW_RANK, *ENCODINGS])}")
@@ -190,13 +192,13 @@ def count_blocks(element_count: int) -> int:
     return -(-element_count // BLOCK_LENGTH)
 
 
-def _pad_blocks(values: Vector) -> Vector:
+def pad_blocks(values: Vector) -> Vector:
     if padding := -values.size % BLOCK_LENGTH:
         values = np.pad(values, (0, padding))
     return values.reshape(-1, BLOCK_LENGTH)
 
 
-def _find_block_peaks(blocks: Vector) -> Vector:
+def find_block_peaks(blocks: Vector) -> Vector:
     # Magnitudes order like their bit patterns, with NaN highest, and an integer reduction is faster.
     magnitudes = blocks.reshape(-1).view(np.int32) & np.int32(0x7FFFFFFF)
     return np.maximum.reduceat(magnitudes, np.arange(0, magnitudes.size, BLOCK_LENGTH)).view(np.float32)

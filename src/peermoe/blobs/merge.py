@@ -41,12 +41,16 @@ def compute_version(
     total: UpdateSum,
     remainders: Sequence[Buffer],
     defers_remainder: bool,
+    folds: bool = False,
 ) -> MergedVersion:
     """`remainders` are the parent's and the leads of deferred ones. Overwrites `total`.
 
     With `defers_remainder`, `total` may be approximate, and the remainder has only the dense values' error.
     """
     codec = packages.codec
+    if packages.coordinates:
+        version = packages.coordinates.advance_version(expert, parent_package, total, remainders, folds)
+        return MergedVersion(*version, codec.encode_remainder(total))
     step = codec.extract_step(total, remainders, str(parent_version).encode(), defers_remainder)
     remainder = codec.encode_remainder(total)
     return MergedVersion(*packages.advance_version(expert, parent_package, step), step, remainder)

@@ -13,6 +13,7 @@ import numpy as np
 from peermoe.blobs import snapshot
 from peermoe.blobs.blocks import Blocks, encode_blocks, get_block_range
 from peermoe.blobs.codec import FLOAT32, Buffer
+from peermoe.blobs.coordinate_package import CoordinatePackages
 from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.sections import PLAIN_FORMAT_VERSION, Matrix, decode_message, encode_message
 from peermoe.blobs.snapshot import StoredMatrix
@@ -66,10 +67,18 @@ class PackageCodec:
         self.max_size = (3 if codec.has_matrices else 1) * codec.layout.file_size
         self._seeded_digests = seeded_digests
         self._create_initial_weights = create_initial_weights
+        self.coordinates = None
+        if codec.has_coordinates:
+            self.coordinates = CoordinatePackages(
+                codec, seeded_digests, self._flatten_initial_weights, self._view_weights
+            )
+            self.max_size = 6 * codec.layout.file_size + 4096
 
     @use_default_float_environment()
     def append_step(self, expert: int, package: Buffer, step: Buffer, digest: str) -> Buffer:
         """Return the package of the child version, whose weights have `digest`."""
+        if self.coordinates:
+            return self.coordinates.append_step(expert, package, step, digest)
         if self._is_plain_step(step):
             return self._apply_plain_step(package, step)
         return _pack_contents(self._append_step(expert, package, step), digest)
@@ -89,7 +98,10 @@ class PackageCodec:
         """Return the weights file. Raises ValueError if it lacks the digest in the package's header."""
         if (expected := read_weights_digest(package)) is None:
             return package
-        weights = self._build_weights(expert, self.read_contents(expert, package))
+        if self.coordinates:
+            weights = self.coordinates.build_weights(expert, package)
+        else:
+            weights = self._build_weights(expert, self.read_contents(expert, package))
         if (digest := compute_digest(weights)) != expected:
             raise ValueError(
                 f"the package of expert {expert} has weights of digest {digest}, expected {expected}"
@@ -98,6 +110,8 @@ class PackageCodec:
 
     def create_initial_package(self, expert: int) -> Buffer:
         """Return a package of a seeded version 0. Its children are those of the weights file."""
+        if self.coordinates:
+            return self.coordinates.create_initial_package(expert)
         return _pack_contents(self._create_initial_contents(), self._seeded_digests[expert])
 
     def view_changes(self, package: Buffer) -> dict[str, Vector | Factors] | None:

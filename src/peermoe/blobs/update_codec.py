@@ -9,16 +9,28 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Final
+from typing import Annotated, Any, Final
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.blobs import factors
-from peermoe.blobs.blocks import BlockMask, Blocks, encode_blocks, get_block_range, get_inner_block_range
+from peermoe.blobs.blocks import (
+    BlockMask,
+    Blocks,
+    encode_blocks,
+    get_block_range,
+    get_inner_block_range,
+    view_bytes,
+)
 from peermoe.blobs.codec import (
     BLOCK_LENGTH,
+    COORDINATES,
     FLOAT32,
+    HEADER,
     LOW_RANK,
+    MAGIC,
     MAX_MAGNITUDE,
     MAX_SUM_MAGNITUDE,
     Buffer,
@@ -27,6 +39,17 @@ from peermoe.blobs.codec import (
     count_blocks,
     get_encoding,
 )
+from peermoe.blobs.coordinates import (
+    MAX_INTEGER_NORM,
+    MAX_UNIT,
+    MIN_UNIT,
+    Contribution,
+    CoordinateLayout,
+    measure_square_sum,
+    multiply_factors,
+    round_vector,
+)
+from peermoe.blobs.coordinates import Delta as AnyDelta
 from peermoe.blobs.directions import MatrixSum, Truncation, project_sum
 from peermoe.blobs.factorisation import Delta
 from peermoe.blobs.factors import QuantisedFactors
@@ -39,10 +62,12 @@ from peermoe.blobs.sections import (
     SectionFormat,
     Sections,
     choose_matrices,
+    decode_message,
     encode_factors,
+    encode_message,
 )
 from peermoe.blobs.sparse import encode_sparse, read_sparse
-from peermoe.model.factors import Factors
+from peermoe.model.factors import Coordinates, Factors
 from peermoe.model.layout import Layout
 from peermoe.model.protocol import ModelSpec, Vector
 
@@ -63,6 +88,34 @@ _MIN_SPARSE_LENGTH: Final = 1 << 16
 # None stands for zeros.
 EncodedMatrix = QuantisedFactors | Blocks | None
 
+_COORDINATES_FORMAT_VERSION: Final = 5
+# The header's bit count tells the two blobs of that version apart.
+_CONTRIBUTION_BITS, _SUM_BITS = 16, 64
+# Late work adds the previous generation to a sum. This leaves room for more.
+_MAX_SUMMED_GENERATION_COUNT: Final = 8
+
+Generation = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+
+
+class _EncodedContribution(msgspec.Struct, frozen=True, array_like=True):
+    expert: int
+    generation: Generation
+    unit: Annotated[float, msgspec.Meta(ge=MIN_UNIT, le=MAX_UNIT)]
+    values: memoryview
+    buffers: memoryview
+
+
+class _EncodedSum(msgspec.Struct, frozen=True, array_like=True):
+    dense: Blocks
+    exact: memoryview
+    # By generation: float64 in a partial sum, and an `Encoding` blob in a remainder.
+    coordinates: dict[Generation, memoryview] = {}
+    rounded_coordinates: dict[Generation, memoryview] = {}
+
+
+_CONTRIBUTION_DECODER: Final = msgspec.msgpack.Decoder(_EncodedContribution)
+_SUM_DECODER: Final = msgspec.msgpack.Decoder(_EncodedSum)
+
 
 @dataclass
 class UpdateSum:
@@ -74,6 +127,17 @@ class UpdateSum:
     matrices: dict[str, MatrixSum] = field(default_factory=dict)
     # (tensor, rank) -> the total coefficient of the contributions with that rank
     rank_weights: dict[tuple[str, int], float] = field(default_factory=lambda: defaultdict(float))
+    # By generation. Each term is an integer times a power of two, so float64 adds them without rounding.
+    coordinates: dict[int, NDArray[np.float64]] = field(default_factory=dict)
+    # Whether `dense` must enter the weights without rounding.
+    is_lossless: bool = False
+
+    def add_coordinates(self, generation: int, values: NDArray[Any], factor: float = 1.0) -> None:
+        if generation not in self.coordinates:
+            self.coordinates[generation] = np.zeros(len(values))
+        if len(values) != (length := len(self.coordinates[generation])):
+            raise ValueError(f"the blob has {len(values)} coordinates, expected {length}")
+        self.coordinates[generation] += np.multiply(values, factor, dtype=np.float64)
 
     def get_rank_weights(self, name: str) -> dict[int, float]:
         return {rank: weight for (other, rank), weight in sorted(self.rank_weights.items()) if other == name}
@@ -84,6 +148,9 @@ class UpdateCodec:
 
     def __init__(self, spec: ModelSpec, encoding_name: str) -> None:
         self.layout = layout = Layout(spec.expert_shapes)
+        self._spec = spec
+        self._layouts: dict[int, CoordinateLayout] = {}
+        self.has_coordinates = encoding_name == COORDINATES
         self._encoding = encoding = get_encoding(encoding_name)
         self._update_rank = spec.update_rank or 0
         exact_names = () if encoding.is_lossless else sorted(spec.exact_tensors or ())
@@ -91,14 +158,15 @@ class UpdateCodec:
         self.buffer_names = spec.exact_tensors or tuple(
             name for name in layout.shapes if name.endswith(("running_mean", "running_var"))
         )
-        self._exact_layout = Layout({name: layout.shapes[name] for name in exact_names})
+        self._exact_layout = self.exact_layout = Layout({name: layout.shapes[name] for name in exact_names})
         shapes = {name: shape for name, shape in layout.shapes.items() if name not in exact_names}
-        self.matrices = choose_matrices(shapes, bool(self._update_rank)) if encoding_name == LOW_RANK else {}
+        matrices = choose_matrices(shapes, bool(self._update_rank))
+        self.matrices = matrices if encoding_name == LOW_RANK else {}
         self.format = SectionFormat(layout.element_count, self.matrices)
         self.has_matrices = bool(self.matrices)
-        self.has_sections = bool(self.matrices or exact_names)
+        self.has_sections = bool(self.matrices or exact_names or (self.has_coordinates and matrices))
         self._allows_sparse = encoding_name == LOW_RANK and layout.element_count >= _MIN_SPARSE_LENGTH
-        self.has_variable_sizes = self.has_sections or self._allows_sparse
+        self.has_variable_sizes = self.has_sections or self._allows_sparse or self.has_coordinates
         exact_bytes = 4 * self._exact_layout.element_count
         dense_length = layout.element_count - sum(matrix.element_count for matrix in self.matrices.values())
         rank = self._update_rank or _STEP_RANK_RATIO * BASE_RANK
@@ -115,9 +183,133 @@ class UpdateCodec:
         )
         edge_bytes = 8 * count_blocks(layout.element_count)
         self.max_size = 2 * self.typical_sum_size + edge_bytes + 4096 * (len(self.matrices) + 1)
+        if self.has_coordinates:
+            lengths = [self.get_layout(expert).length for expert in range(spec.expert_count)]
+            self.typical_size = 2 * sum(lengths) // len(lengths) + exact_bytes + 64
+            self.typical_sum_size = self.typical_approximate_sum_size = 4 * self.typical_size
+            self.max_size += _MAX_SUMMED_GENERATION_COUNT * 8 * max(lengths)
 
-    def encode_delta(self, delta: Mapping[str, Vector | Factors], is_dense: bool = False) -> memoryview:
+    def get_layout(self, expert: int) -> CoordinateLayout:
+        if expert not in self._layouts:
+            if not 0 <= expert < self._spec.expert_count:
+                raise ValueError(f"expert must be 0 to {self._spec.expert_count - 1}, got {expert}")
+            self._layouts[expert] = CoordinateLayout(self._spec, expert, self.layout)
+        return self._layouts[expert]
+
+    def quantise_delta(
+        self,
+        delta: AnyDelta,
+        expert: int,
+        generation: int,
+        max_norm: int = MAX_INTEGER_NORM,
+        min_unit: float = MIN_UNIT,
+    ) -> Contribution:
+        """Project a trainer's delta onto the bases of `generation`. It may lack the omitted tensors."""
+        layout, shapes = self.get_layout(expert), self.layout.shapes
+        if not {*layout.shapes, *self._exact_layout.shapes} <= delta.keys() <= shapes.keys():
+            raise ValueError(f"tensor names are {sorted(delta)[:20]}, expected {list(shapes)[:20]}")
+        with np.errstate(over="ignore", invalid="ignore"):
+            parts = {name: layout.project_tensor(name, delta[name], generation) for name in layout.shapes}
+        buffers = {name: np.asarray(delta[name], np.float32) for name in self._exact_layout.shapes}
+        square_sum = 0.0
+        for name, values in (parts | buffers).items():
+            self._check_square_sum(square_sum := square_sum + measure_square_sum(values), name)
+        vector = np.concatenate([np.empty(0, np.float32), *parts.values()])
+        unit, integers = round_vector(vector, max_norm, min_unit)
+        return Contribution(expert, generation, unit, integers, self._exact_layout.flatten_tensors(buffers))
+
+    def encode_contribution(self, contribution: Contribution) -> memoryview:
+        expert, generation, unit, values, buffers = contribution
+        return encode_message(
+            self._pack_header(_CONTRIBUTION_BITS),
+            _EncodedContribution(
+                expert, generation, unit, view_bytes(values), FLOAT32.encode_vector(buffers)
+            ),
+        )
+
+    def read_contribution(self, blob: Buffer) -> Contribution | None:
+        """Return None unless `blob` has the header of a trainer's coordinates."""
+        if not self.has_coordinates or blob[: HEADER.size] != self._pack_header(_CONTRIBUTION_BITS):
+            return None
+        encoded = decode_message(_CONTRIBUTION_DECODER, memoryview(blob)[HEADER.size :])
+        if not 0 <= encoded.expert < self._spec.expert_count or (
+            len(encoded.values) != 2 * self.get_layout(encoded.expert).length
+        ):
+            raise ValueError(f"the blob does not have the coordinates of expert {encoded.expert}")
+        FLOAT32.measure_norm(encoded.buffers, count := self._exact_layout.element_count)
+        values, buffers = np.frombuffer(encoded.values, "<i2"), FLOAT32.decode_blob(encoded.buffers, count)
+        return Contribution(encoded.expert, encoded.generation, encoded.unit, values, buffers)
+
+    @use_default_float_environment()
+    def add_integers(self, total: UpdateSum, generation: int, values: NDArray[Any], unit: float) -> None:
+        """Add the coordinates `unit * values`, such as an opened sum of masked contributions."""
+        total.add_coordinates(generation, values, unit)
+
+    @use_default_float_environment()
+    def add_buffers(self, total: UpdateSum, buffers: Vector, coefficient: float) -> None:
+        total.exact += buffers * np.float32(coefficient)
+
+    @use_default_float_environment()
+    def add_exact_values(self, total: UpdateSum, values: Vector) -> None:
+        """Add a flat change of the weights, which enters them in this merge without rounding."""
+        total.dense += values
+        total.is_block_used[:], total.is_lossless = True, True
+
+    def _pack_header(self, bit_count: int) -> bytes:
+        return HEADER.pack(MAGIC, _COORDINATES_FORMAT_VERSION, bit_count, self.layout.element_count)
+
+    def _pack_coordinate_sum(self, total: UpdateSum, is_rounded: bool) -> memoryview:
+        encoding, items = self._encoding.sum_encoding, sorted(total.coordinates.items())
+        encoded = _EncodedSum(
+            encode_blocks(encoding, total.dense, total.is_block_used),
+            FLOAT32.encode_vector(total.exact, MAX_SUM_MAGNITUDE),
+            {generation: view_bytes(values) for generation, values in items if not is_rounded},
+            {
+                generation: encoding.encode_vector(values.astype(np.float32), MAX_SUM_MAGNITUDE)
+                for generation, values in items
+                if is_rounded
+            },
+        )
+        return encode_message(self._pack_header(_SUM_BITS), encoded)
+
+    def _add_coordinate_sum(self, total: UpdateSum, blob: Buffer, coefficient: float) -> None:
+        encoded = decode_message(_SUM_DECODER, memoryview(blob)[HEADER.size :])
+        total.is_block_used[encoded.dense.add_values(total.dense, coefficient)] = True
+        FLOAT32.accumulate_blob(encoded.exact, total.exact, coefficient)
+        for generation, values in encoded.coordinates.items():
+            total.add_coordinates(generation, np.frombuffer(values, "<f8"), coefficient)
+        for generation, values in encoded.rounded_coordinates.items():
+            rounded = self._encoding.sum_encoding.decode_blob(values, HEADER.unpack_from(values)[3])
+            total.add_coordinates(generation, rounded, coefficient)
+
+    def _check_square_sum(self, square_sum: float, name: str) -> None:
+        if not square_sum <= self.layout.element_count * MAX_ROOT_MEAN_SQUARE**2:
+            raise ValueError(
+                f"values must be finite, with a root mean square of at most {MAX_ROOT_MEAN_SQUARE:g}; "
+                f"tensor {name!r} takes it to {math.sqrt(square_sum / self.layout.element_count):g}"
+            )
+
+    def encode_delta(
+        self, delta: AnyDelta, expert: int = 0, generation: int = 0, *, is_dense: bool = False
+    ) -> memoryview:
         """Return a contribution. With `is_dense`, every element keeps the dense encoding's error bound."""
+        if self.has_coordinates and not is_dense:
+            return self.encode_contribution(self.quantise_delta(delta, expert, generation))
+        return self._encode_tensors(self.expand_delta(delta, expert, generation), is_dense)
+
+    def expand_delta(self, delta: AnyDelta, expert: int, generation: int) -> dict[str, Vector | Factors]:
+        """Return `delta` without `Coordinates`."""
+        expanded: dict[str, Vector | Factors] = {}
+        for name, change in delta.items():
+            if not isinstance(change, Coordinates):
+                expanded[name] = change
+            elif basis := self.get_layout(expert).find_basis(name, generation):
+                expanded[name] = basis.expand_coordinates(change.values).reshape(self.layout.shapes[name])
+            else:
+                expanded[name] = change.values
+        return expanded
+
+    def _encode_tensors(self, delta: Mapping[str, Vector | Factors], is_dense: bool) -> memoryview:
         self._check_shapes(delta)
         total, square_sum = self.create_sum(), 0.0
         targets = self.layout.split_vector(total.dense) | self._exact_layout.split_vector(total.exact)
@@ -131,21 +323,16 @@ class UpdateCodec:
                 oriented = Factors(oriented.right.T, oriented.left.T)
             with np.errstate(over="ignore", invalid="ignore"):
                 measured = Delta(oriented)
-            square_sum += measured.square_sum
-            if not square_sum <= self.layout.element_count * MAX_ROOT_MEAN_SQUARE**2:
-                raise ValueError(
-                    f"values must be finite, with a root mean square of at most {MAX_ROOT_MEAN_SQUARE:g}; "
-                    f"tensor {name!r} takes it to {math.sqrt(square_sum / self.layout.element_count):g}"
-                )
+            self._check_square_sum(square_sum := square_sum + measured.square_sum, name)
             if not matrix:
-                targets[name][...] = _multiply_factors(tensor)
+                targets[name][...] = multiply_factors(tensor)
                 if name not in self._exact_layout.shapes:
                     total.is_block_used[get_block_range(self.layout.slices[name])] = True
             elif measured.square_sum > 0:
                 max_rank = min(self._update_rank or matrix.max_rank, matrix.max_rank)
                 approximation = measured.approximate_values(max_rank, bool(self._update_rank))
                 encoded[name] = approximation or encode_blocks(
-                    self._encoding, _multiply_factors(tensor).ravel()
+                    self._encoding, multiply_factors(tensor).ravel()
                 )
         # A repeated API contribution is recognised by its digest, so its bytes are the same in every release.
         if self.has_sections:
@@ -154,8 +341,13 @@ class UpdateCodec:
             return self._encoding.encode_vector(total.dense)
         return self._encode_vector(self._encoding, total.dense)
 
-    def measure_norm(self, blob: Buffer) -> float:
-        """Validate a contribution and return its L2 norm."""
+    def measure_norm(self, blob: Buffer, expert: int | None = None) -> float:
+        """Validate a contribution, which must be to `expert` if that is given, and return its L2 norm."""
+        if contribution := self.read_contribution(blob):
+            if expert not in (None, contribution.expert):
+                raise ValueError(f"the blob has coordinates of expert {contribution.expert}, not {expert}")
+            square_sum = contribution.unit**2 * measure_square_sum(contribution.values)
+            return math.sqrt(square_sum + measure_square_sum(contribution.buffers))
         if not self.has_sections:
             if sparse := read_sparse(blob, self.layout.element_count):
                 check_magnitude(sparse[1], MAX_MAGNITUDE)
@@ -187,7 +379,12 @@ class UpdateCodec:
     def add_contributions(self, total: UpdateSum, terms: Sequence[tuple[Buffer, float]]) -> None:
         """Add coefficient x contribution for each term. The bits depend only on the order of the terms."""
         for blob, coefficient in terms:
-            if sections := self._add_blob(self._encoding, blob, total, coefficient):
+            if contribution := self.read_contribution(blob):
+                # The ledger records a coefficient as float32.
+                factor = float(np.float32(coefficient)) * contribution.unit
+                total.add_coordinates(contribution.generation, contribution.values, factor)
+                self.add_buffers(total, contribution.buffers, coefficient)
+            elif sections := self._add_blob(self._encoding, blob, total, coefficient):
                 for name, encoded in sections.factors.items():
                     total.rank_weights[name, len(encoded.scales) // 4] += coefficient
                 for name in sections.matrix_blocks:
@@ -204,7 +401,9 @@ class UpdateCodec:
     @use_default_float_environment()
     def add_sum(self, total: UpdateSum, blob: Buffer, coefficient: float = 1.0) -> None:
         """Add a partial sum or a remainder."""
-        if sections := self._add_blob(self._encoding.sum_encoding, blob, total, coefficient):
+        if blob[: HEADER.size] == self._pack_header(_SUM_BITS):
+            self._add_coordinate_sum(total, blob, coefficient)
+        elif sections := self._add_blob(self._encoding.sum_encoding, blob, total, coefficient):
             for name, weights in sections.rank_weights.items():
                 for rank, weight in weights.items():
                     total.rank_weights[name, rank] += coefficient * weight
@@ -212,6 +411,8 @@ class UpdateCodec:
     @use_default_float_environment()
     def encode_sum(self, total: UpdateSum, is_exact: bool = True) -> memoryview:
         """Without `is_exact`, a matrix may be reduced to what a step can hold."""
+        if self.has_coordinates:
+            return self._pack_coordinate_sum(total, is_rounded=False)
         sum_encoding = self._encoding.sum_encoding
         if not self.has_sections:
             return self._encode_vector(sum_encoding, total.dense)
@@ -281,19 +482,27 @@ class UpdateCodec:
         self.add_dense_sections(total, self.format.unpack_sections(step), -1.0)
         return step
 
+    @use_default_float_environment()
     def encode_remainder(self, total: UpdateSum) -> memoryview | None:
-        """Return what `extract_step` left, or None under a lossless encoding."""
+        """Return what a step has left in `total`, or None under a lossless encoding."""
+        if self.has_coordinates:
+            return self._pack_coordinate_sum(total, is_rounded=True)
         return None if self._encoding.is_lossless else self.encode_sum(total)
 
     @use_default_float_environment()
     def apply_update(self, vector: Vector, blob: Buffer) -> None:
         """Add a contribution or a step to `vector` in place."""
+        if contribution := self.read_contribution(blob):
+            coordinates = contribution.values * np.float32(contribution.unit)
+            self.get_layout(contribution.expert).add_change(coordinates, contribution.generation, vector)
+            self.add_exact_tensors(vector, contribution.buffers)
+            return
         if not self.has_sections:
             _add_vector(self._encoding, blob, vector, 1.0)
             return
         sections, slices = self.format.unpack_sections(blob), self.layout.slices
         sections.dense.add_values(vector)
-        self._add_exact_tensors(vector, FLOAT32.decode_blob(sections.exact, self._exact_layout.element_count))
+        self.add_exact_tensors(vector, FLOAT32.decode_blob(sections.exact, self._exact_layout.element_count))
         for name, blocks in sections.matrix_blocks.items():
             blocks.add_values(vector[slices[name]])
         for name, encoded in sections.factors.items():
@@ -307,9 +516,11 @@ class UpdateCodec:
         return vector
 
     @use_default_float_environment()
-    def decode_sum(self, blob: Buffer) -> Vector:
-        """Return a partial sum or a remainder."""
+    def decode_sum(self, blob: Buffer, expert: int = 0) -> Vector:
+        """Return a partial sum or a remainder of `expert`."""
         self.add_sum(total := self.create_sum(), blob)
+        for generation, values in total.coordinates.items():
+            self.get_layout(expert).add_change(values.astype(np.float32), generation, total.dense)
         for name, matrix_sum in total.matrices.items():
             total.dense[self.layout.slices[name]] += self.matrices[name].multiply_terms(matrix_sum)
         self.move_exact_tensors(total)
@@ -317,7 +528,7 @@ class UpdateCodec:
 
     def move_exact_tensors(self, total: UpdateSum) -> None:
         """Move `total.exact` into `total.dense`."""
-        self._add_exact_tensors(total.dense, total.exact)
+        self.add_exact_tensors(total.dense, total.exact)
         total.exact[:] = 0
         for name in self._exact_layout.shapes:
             total.is_block_used[get_block_range(self.layout.slices[name])] = True
@@ -369,7 +580,7 @@ class UpdateCodec:
         length = BLOCK_LENGTH * len(blocks.list_indices(element_count))
         return self._encoding.measure_norm(blocks.values, length) ** 2
 
-    def _add_exact_tensors(self, vector: Vector, exact: Vector) -> None:
+    def add_exact_tensors(self, vector: Vector, exact: Vector) -> None:
         for name, source in self._exact_layout.slices.items():
             vector[self.layout.slices[name]] += exact[source]
 
@@ -395,6 +606,7 @@ class UpdateCodec:
     ) -> Sections | None:
         if not self.has_sections:
             _add_vector(encoding, blob, total.dense, coefficient)
+            total.is_block_used[:] = True
             return None
         sections = self.format.unpack_sections(blob)
         self.add_dense_sections(total, sections, coefficient)
@@ -422,10 +634,6 @@ def _add_vector(encoding: Encoding, blob: Buffer, total: Vector, coefficient: fl
         total[indices] += values * np.float32(coefficient)
     else:
         encoding.accumulate_blob(blob, total, coefficient)
-
-
-def _multiply_factors(tensor: Vector | Factors) -> Vector:
-    return np.asarray(tensor.left @ tensor.right if isinstance(tensor, Factors) else tensor, np.float32)
 
 
 def _find_median_rank(weights: Mapping[int, float]) -> int:

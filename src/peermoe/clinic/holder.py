@@ -174,7 +174,7 @@ class Holder:
                 reports.append(
                     Held(
                         pin,
-                        await self._measure_contribution(data) if pin.clinic else 0.0,
+                        await self._measure_contribution(data, pin.expert) if pin.clinic else 0.0,
                         offer.transfer.access_key,
                         len(data),
                     )
@@ -222,10 +222,10 @@ class Holder:
         # resume the upload here.
         return context.exchange.receive_blob(connection, blob, priority, STALL_S + POLL_S)
 
-    async def _measure_contribution(self, data: memoryview) -> float:
+    async def _measure_contribution(self, data: memoryview, expert: int) -> float:
         context = self._context
         try:
-            return await context.worker.run_sized(8 * len(data), context.codec.measure_norm, data)
+            return await context.worker.run_sized(8 * len(data), context.codec.measure_norm, data, expert)
         except ValueError as error:
             context.link.report_problem("invalid_delta", str(error))
             raise RefusalError("invalid_delta", str(error)) from error

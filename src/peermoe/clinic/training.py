@@ -21,6 +21,7 @@ from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
+from peermoe.model.basis import get_generation
 from peermoe.model.protocol import (
     SHARED,
     ExpertUpdate,
@@ -337,7 +338,8 @@ class Training:
 
     def _encode_update(self, update: ExpertUpdate, bases: Snapshot) -> Update:
         try:
-            data = self._context.codec.encode_delta(update.delta)
+            generation = get_generation(bases.load_tensors(update.expert))
+            data = self._context.codec.encode_delta(update.delta, int(update.expert), generation)
         except ValueError as error:
             raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
         base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)

@@ -1,14 +1,14 @@
 """A large matrix's public basis: its changes are `coordinates @ basis`. See journal/public-basis.md."""
 
 import functools
-import math
-from dataclasses import dataclass
+from collections.abc import Mapping
 from typing import Final
 
 import numpy as np
 from blake3 import blake3
 
 from peermoe.model.factors import Factors, Matrix
+from peermoe.model.ranks import get_matrix_shape
 
 _CONTEXT: Final = "peermoe basis 1"
 # Elements of a block of rows, whose temporaries stay in the L2 cache.
@@ -17,26 +17,17 @@ _BLOCK_LENGTH: Final = 1 << 16
 _MAX_CACHED_LENGTH: Final = 1 << 14
 
 
-@dataclass(frozen=True)
-class Coordinates:
-    """A tensor's change, given on the basis of the version that was trained."""
-
-    values: Matrix
-
-
 class VersionTensors(dict[str, Matrix]):
     """A version's weights, with the generation of its bases."""
 
-    generation = 0
+    def __init__(self, tensors: Mapping[str, Matrix], generation: int) -> None:
+        super().__init__(tensors)
+        self.generation = generation
 
 
 def get_generation(tensors: object) -> int:
     """Return how many folds precede the version whose weights are `tensors`."""
     return getattr(tensors, "generation", 0)
-
-
-def get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int]:
-    return (shape[0], math.prod(shape[1:])) if len(shape) > 1 else (1, math.prod(shape))
 
 
 def count_group_sizes(length: int, rank: int) -> Matrix:

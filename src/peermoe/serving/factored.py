@@ -19,10 +19,12 @@ FactoredReader = Callable[[int, Buffer], Tensors | None]
 
 def create_factored_reader(model: Model, packages: PackageCodec) -> FactoredReader | None:
     view_initial_weights = getattr(model, "view_initial_weights", None)
-    if not (view_initial_weights and packages.codec.has_matrices):
+    if not (view_initial_weights and (packages.codec.has_matrices or packages.coordinates)):
         return None
 
     def read_tensors(expert: int, package: Buffer) -> Tensors | None:
+        if packages.coordinates:
+            return packages.coordinates.view_tensors(expert, package, view_initial_weights(expert))
         if (changes := packages.view_changes(package)) is None:
             return None
         tensors: dict[str, Any] = view_initial_weights(expert)

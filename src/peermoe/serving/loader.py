@@ -6,10 +6,12 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from peermoe.blobs.codec import Buffer
+from peermoe.blobs.coordinate_package import read_generation
 from peermoe.blobs.package import PackageCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert
+from peermoe.model.basis import VersionTensors
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import Tensors
 from peermoe.serving.factored import FactoredReader
@@ -90,7 +92,9 @@ class PackageLoader:
                 return tensors
             package.is_factored = False
         entry = self.load_weights(package)
-        entry.tensors = entry.tensors or self._layout.get_layout(package.expert).view_tensors(entry.content)
+        if not entry.tensors:
+            tensors = self._layout.get_layout(package.expert).view_tensors(entry.content)
+            entry.tensors = VersionTensors(tensors, read_generation(self.load_package(package).content))
         return entry.tensors
 
     def load_weights(self, package: Package) -> Entry:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
+from peermoe.model.basis import get_generation
 from peermoe.model.protocol import Tensors, Vector
 
 # The version number of weights that no head has confirmed. It is below every minimum version.
@@ -47,6 +48,10 @@ class LazyTensors(Mapping[str, Vector]):
     def __init__(self, names: Collection[str], load_tensors: Callable[[], Tensors]) -> None:
         self._names = names
         self._load_tensors = load_tensors
+
+    @property
+    def generation(self) -> int:
+        return get_generation(self._load_tensors())
 
     def __getitem__(self, name: str) -> Vector:
         if name not in self._names:

@@ -14,9 +14,11 @@ from functools import partial
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
+from peermoe.blobs.coordinate_package import read_generation
 from peermoe.blobs.package import PackageCodec, read_weights_digest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.model.basis import VersionTensors
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors
 from peermoe.protocol.control import MAX_LEGACY_VERSION_COUNT, MAX_STEP_COUNT, Head
@@ -355,7 +357,8 @@ class WeightStore:
         if self._is_small(package.expert):
             package.entry = self._loader.load_package(package)
             weights = self._loader.load_weights(package).content
-            return lambda: weights, layout.view_tensors(weights)
+            generation = read_generation(package.entry.content)
+            return lambda: weights, VersionTensors(layout.view_tensors(weights), generation)
         self._pinned[package.expert].add(package)
         tensors = LazyTensors(layout.shapes, partial(self._loader.load_tensors, package))
         return lambda: self._loader.load_weights(package).content, tensors

@@ -230,7 +230,7 @@ class SimulatedNetwork:
             trainer, loader, results = self.trainers[clinic], self._create_loader(clinic), []
             for update in trainer.train_experts(self.round_number, self.shared, selections[clinic], loader):
                 delta = exact.scale_delta(update.delta, self.settings.delta_scales.get(clinic))
-                blob = delta if self._is_exact else self._codec.encode_delta(delta)
+                blob = delta if self._is_exact else self._codec.encode_delta(delta, update.expert)
                 lineage = self.assignments[clinic].get(update.expert, update.expert)
                 results.append(
                     (lineage, _Contribution(clinic, blob, update.example_count, self.round_number))

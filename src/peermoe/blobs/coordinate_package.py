@@ -1,0 +1,315 @@
+"""A package is the one blob from which a version's weights follow: its coordinates, and a snapshot.
+
+A step has the whole coordinates, so it applies to every package with the same snapshot. A weights file is its
+own package. See docs/protocol.md.
+"""
+
+import math
+import struct
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+
+from peermoe.blobs.blocks import Blocks, encode_blocks
+from peermoe.blobs.codec import (
+    ENCODINGS,
+    FLOAT32,
+    LOW_RANK,
+    Buffer,
+    count_blocks,
+    find_block_peaks,
+    get_encoding,
+    pad_blocks,
+)
+from peermoe.blobs.float_environment import use_default_float_environment
+from peermoe.blobs.sections import decode_message, encode_message
+from peermoe.blobs.store import compute_digest
+from peermoe.blobs.update_codec import Generation, UpdateCodec, UpdateSum
+from peermoe.model.basis import Basis, VersionTensors
+from peermoe.model.factors import FactoredMatrix, Factors, Matrix
+from peermoe.model.protocol import Vector
+
+_HEADER: Final = struct.Struct("<8sH32s")  # magic, format version, digest of the weights file
+# As the start of a weights file, it would be a header length of 5 x 10^18 bytes.
+_MAGIC: Final = b"PMOEPACK"
+_STEP_MAGIC: Final = b"PMOESTEP"
+_FORMAT_VERSION: Final = 2
+_COARSE, _FINE = ENCODINGS["int8"], ENCODINGS["int16"]
+# Folded coordinates are flattened once they exceed this many bytes for each weight.
+_MAX_FOLDED_BYTES: Final = 0.3
+# Up to this ratio of the flattened values to the new ones, int8 loses under a tenth of the new ones' norm.
+_MAX_COARSE_RATIO: Final = 12
+_NO_BLOCKS: Final = encode_blocks(FLOAT32, np.empty(0, np.float32))
+
+InitialTensors = Mapping[str, Vector | FactoredMatrix]
+_Layer = tuple[Generation, Blocks]
+
+
+class _State(msgspec.Struct, frozen=True, array_like=True):
+    # Empty if there is no snapshot.
+    snapshot_digest: str
+    generation: Generation
+    # The sum of the trainers' contributions since the last fold.
+    coordinates: Blocks
+    # The change of the exact tensors, as float32.
+    buffers: Blocks
+
+
+class _Package(msgspec.Struct, frozen=True, array_like=True):
+    state: _State
+    # An encoded `_Snapshot`, or nothing for seeded initial weights. It ends the blob.
+    snapshot: memoryview
+
+
+class _Snapshot(msgspec.Struct, frozen=True, array_like=True):
+    """The sum of its fields."""
+
+    # A weights file or a package of format version 1, or nothing for seeded initial weights.
+    base: memoryview = msgspec.field(default_factory=lambda: memoryview(b""))
+    flattened: Blocks = _NO_BLOCKS
+    folded: tuple[_Layer, ...] = ()
+    # API deltas, as float32.
+    dense: Blocks = _NO_BLOCKS
+
+
+class _Step(msgspec.Struct, frozen=True, array_like=True):
+    state: _State
+    parent_snapshot_digest: str
+    # What it adds to the snapshot.
+    folded: tuple[_Layer, ...]
+    dense: Blocks
+
+
+_PACKAGE_DECODER: Final = msgspec.msgpack.Decoder(_Package)
+_SNAPSHOT_DECODER: Final = msgspec.msgpack.Decoder(_Snapshot)
+_STEP_DECODER: Final = msgspec.msgpack.Decoder(_Step)
+_INITIAL_PACKAGE: Final = _Package(_State("", 0, _NO_BLOCKS, _NO_BLOCKS), memoryview(b""))
+
+
+class OtherSnapshotError(ValueError):
+    """A step is intact, but does not apply to the package."""
+
+
+def read_generation(package: Buffer) -> int:
+    return _unpack_package(package).state.generation if _has_header(package, _MAGIC) else 0
+
+
+class CoordinatePackages:
+    """Its methods are thread-safe and bit-reproducible, and raise ValueError for a malformed blob."""
+
+    def __init__(
+        self,
+        codec: UpdateCodec,
+        seeded_digests: Mapping[int, str],
+        write_initial_weights: Callable[[int, Vector], object],
+        view_weights: Callable[[Buffer], Vector],
+    ) -> None:
+        self.codec = codec
+        self._seeded_digests = seeded_digests
+        self._write_initial_weights = write_initial_weights
+        self._view_weights = view_weights
+
+    @use_default_float_environment()
+    def advance_version(
+        self, expert: int, parent: Buffer, total: UpdateSum, remainders: Sequence[Buffer], folds: bool
+    ) -> tuple[Buffer, Buffer, str, Buffer]:
+        """Return the child's package, weights file, digest and step. Leaves its rounding error in `total`."""
+        contents = self._read_package(expert, parent)
+        step = self._extract_step(expert, contents.state, total, remainders, folds)
+        contents = self._apply_step(expert, contents, step)
+        digest = compute_digest(weights := self._build_weights(expert, contents))
+        package = _pack_blob(_MAGIC, digest, contents)
+        step = msgspec.structs.replace(step, state=contents.state)
+        return (
+            package,
+            weights,
+            digest,
+            _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package,
+        )
+
+    @use_default_float_environment()
+    def append_step(self, expert: int, package: Buffer, step: Buffer, digest: str) -> Buffer:
+        """Return the package of the step's version, whose weights have `digest`."""
+        if _has_header(step, _MAGIC):
+            return step
+        if not _has_header(step, _STEP_MAGIC):
+            raise ValueError(
+                f"the blob of {len(step)} bytes is not a step of format version {_FORMAT_VERSION}"
+            )
+        decoded = decode_message(_STEP_DECODER, memoryview(step)[_HEADER.size :])
+        return _pack_blob(
+            _MAGIC, digest, self._apply_step(expert, self._read_package(expert, package), decoded)
+        )
+
+    @use_default_float_environment()
+    def build_weights(self, expert: int, package: Buffer) -> Buffer:
+        return self._build_weights(expert, _unpack_package(package))
+
+    def create_initial_package(self, expert: int) -> Buffer:
+        """Return a package of a seeded version 0. Its children are those of the weights file."""
+        return _pack_blob(_MAGIC, self._seeded_digests[expert], _INITIAL_PACKAGE)
+
+    def view_tensors(self, expert: int, package: Buffer, initial: dict[str, Any]) -> VersionTensors | None:
+        """Return the weights, to rounding, with each FactoredMatrix of `initial` still factored.
+
+        Overwrites `initial`. Returns None if the package has no such form.
+        """
+        if not _has_header(package, _MAGIC):
+            return None
+        state, snapshot = (contents := _unpack_package(package)).state, _unpack_snapshot(contents)
+        if snapshot.base or snapshot.flattened.edges:
+            return None
+        layout, weights = self.codec.get_layout(expert), self.codec.layout
+        layers = [
+            (generation, _decode_blocks(blocks, layout.length))
+            for generation, blocks in (*snapshot.folded, (state.generation, state.coordinates))
+            if blocks.edges
+        ]
+        exact_layout = self.codec.exact_layout
+        buffers = exact_layout.split_vector(_decode_blocks(state.buffers, exact_layout.element_count))
+        for name, tensor in initial.items():
+            dense = snapshot.dense.read_range(weights.slices[name], weights.element_count)
+            own_layers = layers if name in layout.shapes else []
+            if isinstance(tensor, FactoredMatrix):
+                terms = [
+                    (basis, layout.read_tensor(name, vector))
+                    for generation, vector in own_layers
+                    if (basis := layout.find_basis(name, generation))
+                ]
+                if dense is not None or len(terms) < len(own_layers):
+                    return None
+                if terms:
+                    initial[name] = replace(tensor, decode_factors=partial(_build_factors, terms))
+                continue
+            for generation, vector in own_layers:
+                layout.add_tensor(name, vector, generation, tensor)
+            for values in (buffers.get(name), dense):
+                if values is not None:
+                    tensor += values.reshape(tensor.shape)
+            tensor.flags.writeable = False
+        return VersionTensors(initial, state.generation)
+
+    def _read_package(self, expert: int, package: Buffer) -> _Package:
+        """Any other version becomes the base of a snapshot."""
+        if _has_header(package, _MAGIC):
+            return _unpack_package(package)
+        if compute_digest(package) == self._seeded_digests.get(expert):
+            return _INITIAL_PACKAGE
+        return _attach_snapshot(_INITIAL_PACKAGE.state, _Snapshot(memoryview(package)))
+
+    def _extract_step(
+        self, expert: int, state: _State, total: UpdateSum, remainders: Sequence[Buffer], folds: bool
+    ) -> _Step:
+        codec, generation, coordinates = self.codec, state.generation, state.coordinates
+        # A part is rounded again only if the merge adds to it, so neither affects the other's error.
+        is_trained, has_api_deltas = generation in total.coordinates, bool(total.is_block_used.any())
+        for remainder in remainders:
+            codec.add_sum(total, remainder)
+        length = codec.get_layout(expert).length
+        if any(len(values) != length for values in total.coordinates.values()):
+            raise ValueError(f"the sum does not have the {length} coordinates of expert {expert}")
+        if is_trained or folds:
+            total.add_coordinates(generation, _decode_blocks(coordinates, length))
+            coordinates, generation = _NO_BLOCKS, generation + folds
+        if is_trained and not folds:
+            coordinates = encode_blocks(_COARSE, total.coordinates[generation].astype(np.float32))
+            total.add_coordinates(generation, _decode_blocks(coordinates, length), -1.0)
+        folded = tuple(
+            (other, encode_blocks(_COARSE, total.coordinates.pop(other).astype(np.float32)))
+            for other in sorted(total.coordinates.keys() - {generation})
+        )
+        # The first merge without API deltas adds all of their remainder, so that later steps are small.
+        encoding = FLOAT32 if total.is_lossless else get_encoding(LOW_RANK) if has_api_deltas else _FINE
+        dense = encode_blocks(encoding, total.dense, total.is_block_used)
+        if has_api_deltas:
+            dense.add_values(total.dense, -1.0)
+        else:
+            total.is_block_used[:] = False
+        state.buffers.add_values(total.exact)
+        buffers, total.exact = encode_blocks(FLOAT32, total.exact), np.zeros_like(total.exact)
+        folded = tuple(layer for layer in folded if layer[1].edges)
+        return _Step(_State("", generation, coordinates, buffers), state.snapshot_digest, folded, dense)
+
+    def _apply_step(self, expert: int, parent: _Package, step: _Step) -> _Package:
+        if (digest := parent.state.snapshot_digest) != step.parent_snapshot_digest:
+            raise OtherSnapshotError(f"the step needs the snapshot {step.parent_snapshot_digest!r}")
+        if not (step.folded or step.dense.edges):
+            return _Package(msgspec.structs.replace(step.state, snapshot_digest=digest), parent.snapshot)
+        snapshot, element_count = _unpack_snapshot(parent), self.codec.layout.element_count
+        flattened, folded, dense = snapshot.flattened, snapshot.folded + step.folded, snapshot.dense
+        if step.dense.edges:
+            values = np.zeros(element_count, np.float32)
+            is_block_used = np.zeros(count_blocks(element_count), bool)
+            for blocks in (dense, step.dense):
+                is_block_used[blocks.add_values(values)] = True
+            dense = encode_blocks(FLOAT32, values, is_block_used)
+        if sum(len(blocks.values) for _, blocks in folded) > _MAX_FOLDED_BYTES * element_count:
+            flattened, folded = self._flatten_layers(expert, flattened, folded), ()
+        return _attach_snapshot(step.state, _Snapshot(snapshot.base, flattened, folded, dense))
+
+    def _flatten_layers(self, expert: int, flattened: Blocks, folded: Sequence[_Layer]) -> Blocks:
+        self._add_layers(expert, folded, values := np.zeros(self.codec.layout.element_count, np.float32))
+        new_peak_sum = math.fsum(find_block_peaks(pad_blocks(values)))
+        flattened.add_values(values)
+        is_coarse = math.fsum(find_block_peaks(pad_blocks(values))) <= _MAX_COARSE_RATIO * new_peak_sum
+        return encode_blocks(_COARSE if is_coarse else _FINE, values)
+
+    def _add_layers(self, expert: int, layers: Sequence[_Layer], weights: Vector) -> None:
+        layout = self.codec.get_layout(expert)
+        for generation, blocks in layers:
+            layout.add_change(_decode_blocks(blocks, layout.length), generation, weights)
+
+    def _build_weights(self, expert: int, contents: _Package) -> memoryview:
+        codec, state, snapshot = self.codec, contents.state, _unpack_snapshot(contents)
+        file, vector = codec.layout.allocate_file()
+        if snapshot.base:
+            vector[:] = self._view_weights(snapshot.base)
+        else:
+            self._write_initial_weights(expert, vector)
+        snapshot.flattened.add_values(vector)
+        self._add_layers(expert, (*snapshot.folded, (state.generation, state.coordinates)), vector)
+        if state.buffers.edges:
+            codec.add_exact_tensors(vector, _decode_blocks(state.buffers, codec.exact_layout.element_count))
+        snapshot.dense.add_values(vector)
+        return file.toreadonly()
+
+
+def _has_header(blob: Buffer, magic: bytes) -> bool:
+    return len(blob) >= _HEADER.size and _HEADER.unpack_from(blob)[:2] == (magic, _FORMAT_VERSION)
+
+
+def _pack_blob(magic: bytes, digest: str, message: _Package | _Step) -> memoryview:
+    return encode_message(_HEADER.pack(magic, _FORMAT_VERSION, bytes.fromhex(digest)), message)
+
+
+def _unpack_package(package: Buffer) -> _Package:
+    if not _has_header(package, _MAGIC):
+        raise ValueError(f"the package does not have the header of format version {_FORMAT_VERSION}")
+    return decode_message(_PACKAGE_DECODER, memoryview(package)[_HEADER.size :])
+
+
+def _unpack_snapshot(package: _Package) -> _Snapshot:
+    return decode_message(_SNAPSHOT_DECODER, package.snapshot) if package.snapshot else _Snapshot()
+
+
+def _attach_snapshot(state: _State, snapshot: _Snapshot) -> _Package:
+    encoded = encode_message(b"", snapshot)
+    return _Package(msgspec.structs.replace(state, snapshot_digest=compute_digest(encoded)), encoded)
+
+
+def _decode_blocks(blocks: Blocks, length: int) -> Vector:
+    blocks.add_values(vector := np.zeros(length, np.float32))
+    return vector
+
+
+def _build_factors(terms: Sequence[tuple[Basis, Matrix]]) -> Factors:
+    pairs = [
+        (coordinates, basis.build_matrix()) if basis.axis else (basis.build_matrix().T, coordinates)
+        for basis, coordinates in terms
+    ]
+    lefts, rights = zip(*pairs, strict=True)
+    return Factors(*pairs[0]) if len(pairs) == 1 else Factors(np.hstack(lefts), np.vstack(rights))
