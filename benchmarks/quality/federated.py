@@ -161,7 +161,7 @@ def run_fedavg(
     shifts of single topics, and `untuned` has none.
     """
     spec = _create_full_spec(dataset, model, expert_bytes, personalise=False, **options)
-    merge_rule = functools.partial(compute_coefficients, max_scale=1.0)
+    merge_rule = functools.partial(compute_coefficients, max_scale=1.0, limits_influence=False)
     settings = Settings("float32", expert_momentum=momentum, merge_rule=merge_rule)
     network_type = SimulatedNetwork if model == "builtin" else AveragingNetwork
     network = create_network(spec, dataset.clinics, "usage", settings, network_type)

@@ -40,13 +40,30 @@ def test_the_mean_is_scaled_by_the_root_of_the_contributor_count_up_to_two():
 
 
 def test_coefficients_follow_example_counts_and_staleness():
-    first, second, stale = get_values([(10, 1.0, 0), (30, 1.0, 0), (10, 1.0, 3)])
+    first, second, stale, *_ = get_values([(10, 1.0, 0), (30, 1.0, 0), (10, 1.0, 3)] + [(10, 1.0, 0)] * 50)
     assert (second / first, stale / first) == pytest.approx((3, 0.5))
 
 
 def test_an_inflated_example_count_is_capped():
-    values = get_values([(10**9, 1.0, 0)] + [(20, 1.0, 0)] * 9)
+    values = get_values([(10**9, 1.0, 0)] + [(20, 1.0, 0)] * 200)
     assert values[0] / values[1] == pytest.approx(10)
+
+
+@pytest.mark.parametrize(("clinic_count", "limit"), [(4, 0.5), (10, 0.2), (24, 0.15)])
+def test_one_clinic_adds_a_bounded_norm_over_all_its_contributions(clinic_count, limit):
+    faulty = [MergeInput("faulty", 10**9, 3.8, 0), MergeInput("faulty", 10**9, 3.8, 0, is_external=True)]
+    others = [MergeInput(f"clinic-{index}", 20, 2.0, 0) for index in range(clinic_count - 1)]
+    first, second, *_ = compute_coefficients(faulty + others)
+    assert 3.8 * (first.value + second.value) == pytest.approx(limit * 2.0)
+
+
+def test_api_delta_on_an_untrained_expert_counts_as_one_of_all_trainers():
+    context = NormContext(network=NormHistory(2.0, True), has_trainers=True, trainer_count=24)
+    large, small = (
+        compute_coefficients([MergeInput("a", 10**9, norm, 0, is_external=True)], context)[0].value
+        for norm in (3.0, 0.05)
+    )
+    assert (3.0 * large, small) == pytest.approx((2.0 / 24, 1))
 
 
 def test_a_hundredfold_delta_is_clipped_and_reported():
@@ -54,7 +71,7 @@ def test_a_hundredfold_delta_is_clipped_and_reported():
         [MergeInput(name, 10, norm, 0) for name, norm in zip("abc", (1.0, 100.0, 1.0), strict=True)]
     )
     assert [coefficient.clip_factor for coefficient in coefficients] == pytest.approx([1, 0.03, 1])
-    assert 100 * coefficients[1].value == pytest.approx(3 * coefficients[0].value)
+    assert 100 * coefficients[1].value == pytest.approx(coefficients[0].value)
 
 
 class Lineage:

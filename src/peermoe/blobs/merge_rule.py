@@ -15,6 +15,9 @@ _CLIP_RATIO: Final = 3.0
 # An API contribution above this multiple of the trainers' typical norm is an outlier.
 _OUTLIER_RATIO: Final = 2.0
 _OUTLIER_COUNT_DECAY: Final = 0.9
+# In typical norms, what one clinic may add to a merge even if an equal share is less: in all, and through
+# the API. See journal/faulty-clinic.md.
+_MIN_INFLUENCE_LIMIT, _MIN_API_INFLUENCE_LIMIT = 0.15, 0.02
 # The median of fewer clinics can be an outlier.
 _MIN_MEDIAN_COUNT: Final = 3
 # Factors by which one merge can change a lineage's typical norm.
@@ -59,6 +62,7 @@ class NormContext(NamedTuple):
     element_count: float = math.inf
     # Whether any clinic trains, even if none of its work is merged yet.
     has_trainers: bool = False
+    trainer_count: int = 0
 
     @property
     def max_norm(self) -> float:
@@ -82,7 +86,10 @@ def advance_history(inputs: Sequence[MergeInput], context: NormContext) -> NormH
 
 
 def compute_coefficients(
-    inputs: Sequence[MergeInput], context: NormContext | None = None, max_scale: float = 2.0
+    inputs: Sequence[MergeInput],
+    context: NormContext | None = None,
+    max_scale: float = 2.0,
+    limits_influence: bool = True,
 ) -> list[Coefficient]:
     """Weight by example count, scale the mean by up to `max_scale`, clip norms and discount staleness.
 
@@ -94,12 +101,34 @@ def compute_coefficients(
     count_limit = _compute_count_limit(totals)
     weights = {clinic: min(total, count_limit) for clinic, total in totals.items()}
     scale = min(max_scale / sum(weights.values()), 1 / math.hypot(*weights.values()))
-    clip_factors, _ = _clip_norms(inputs, context or NormContext())
-    coefficients = []
+    context = context or NormContext()
+    clip_factors, history = _clip_norms(inputs, context)
+    values = []
     for entry, count, factor in zip(inputs, counts, clip_factors, strict=True):
         share = min(1.0, scale * weights[entry.clinic]) * (count / totals[entry.clinic])
-        coefficients.append(Coefficient(share * factor / math.sqrt(1 + entry.staleness), factor))
-    return coefficients
+        values.append(share * factor / math.sqrt(1 + entry.staleness))
+    if limits_influence and history.is_from_trainers:
+        typical_norm = history.typical_norm or _ASSUMED_TRAINER_NORM
+        # An API delta can reach an expert that no trainer corrects, so it counts as one among all trainers.
+        api_share = max(1 / max(context.trainer_count, 1), _MIN_API_INFLUENCE_LIMIT)
+        values = _limit_influence(inputs, values, api_share * typical_norm, is_api_only=True)
+        equal_share = min(max_scale / len(totals), 1 / math.sqrt(len(totals)))
+        values = _limit_influence(inputs, values, max(equal_share, _MIN_INFLUENCE_LIMIT) * typical_norm)
+    return list(map(Coefficient, values, clip_factors))
+
+
+def _limit_influence(
+    inputs: Sequence[MergeInput], values: list[float], limit: float, is_api_only: bool = False
+) -> list[float]:
+    """Return `values`, lowered until no clinic's sum of value x norm exceeds `limit`."""
+    indices = [index for index, entry in enumerate(inputs) if entry.is_external or not is_api_only]
+    influences: defaultdict[str, float] = defaultdict(float)
+    for index in indices:
+        influences[inputs[index].clinic] += values[index] * inputs[index].norm
+    limited = values.copy()
+    for index in indices:
+        limited[index] *= limit / max(influences[inputs[index].clinic], limit)
+    return limited
 
 
 def compute_present_share(present: Iterable[tuple[str, int]], absent: Iterable[tuple[str, int]]) -> float:

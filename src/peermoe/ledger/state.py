@@ -242,6 +242,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             merge_rule.summarise_histories(chain.norm_history for chain in self.lineages.values()),
             sum(map(math.prod, self.genesis.model.expert_shapes.values())),
             any(self.trainers.values()) or bool(self.trainers_without_notes),
+            sum(self.trainers.values()),
         )
 
     def find_pending(self, clinic: str, expert: int, base_version: int) -> Pending | None:

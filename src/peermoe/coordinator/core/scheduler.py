@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.attempts import AttemptRegistry
+from peermoe.coordinator.core.clipping import ClippingMonitor
 from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
 from peermoe.coordinator.core.connections import request_connections
 from peermoe.coordinator.core.context import Context
@@ -59,6 +60,7 @@ class Scheduler:
     ) -> None:
         self.attempts = AttemptRegistry(context)
         self.retention = RetentionLimiter(context)
+        self._clipping = ClippingMonitor(context)
         self.merges = MergeTracker(context, self.attempts, self.retention, self._handle_outcome)
         self.moves = MoveTracker(context)
         self._reconnections = ReconnectionWindow(context.fleet, config.interval_s)
@@ -438,3 +440,5 @@ class Scheduler:
     def _handle_outcome(self, outcome: MergeOutcome) -> None:
         assert self.round
         self.round.handle_outcome(outcome)
+        if record := outcome.record:
+            self._clipping.record_merge(record.expert, record.lineage, outcome.clipped)
