@@ -56,8 +56,13 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     max_staleness: int = MAX_STALENESS
     # The coordinator's bytes in a round, as a share of a full-model exchange.
     allowance_share: float = 0.1
-    # Whether trainers mask their contributions, if the encoding permits it.
-    is_masked: bool = False
+    # Unset, it is not encoded, and leaves the hash of an earlier release's record unchanged.
+    masking: bool | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def is_masked(self) -> bool:
+        """Whether trainers mask their contributions."""
+        return self.masking is True
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
