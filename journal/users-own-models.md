@@ -38,4 +38,5 @@ caching the frozen activations for that fit is the next step. `examples/torch_mo
 ## Installing beside transformers
 
 Moving to tokenizers 0.x made the extras install beside transformers 5.24. Release 5.27 also needs huggingface-hub 2.4 or later. With `HF_HUB_ETAG_TIMEOUT=1500000000`,
-downloads raised `OverflowError` in 12 of 12 tries with 2.4, 2.6, 2.8 and 2.9, so the fault is not that of 2.10 alone, and the limit `<2` stays. Capping that timeout would lift it.
+downloads raised `OverflowError` in 12 of 12 tries with 2.4, 2.6, 2.8 and 2.9, so the fault is not that of 2.10 alone. It comes from epoll, and only when a connection is not made at once. The client ignores its
+own `etag_timeout` argument whenever the variable is set, so `model/hub.py` caps the variable at one day, and the extras have no upper limit.

@@ -15,9 +15,6 @@ from blake3 import blake3
 from peermoe.errors import InputError
 from peermoe.model.transformer.options import DEFAULT_ENCODER
 
-# The hub client reports to its vendor by default. It reads this variable when it loads.
-os.environ["HF_HUB_DISABLE_TELEMETRY"] = "1"
-
 # The commit on which the defaults were tuned.
 _DEFAULT_REVISION: Final = "1110a243fdf4706b3f48f1d95db1a4f5529b4d41"
 _REQUIRED_MODULES: Final = ("huggingface_hub", "torch", "transformers")
