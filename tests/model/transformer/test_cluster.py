@@ -16,6 +16,7 @@ TEXT = "45yo F c/o chest pain. with diaphoresis. HR 120"
 
 def test_cluster_trains_the_default_encoder_and_exports(tmp_path):
     arguments = ("--model", "transformer", "--expert-size", "7MB", "--rounds", 6, "--keep-running")
+    arguments += ("--model-option", "routed_experts_per_round=2")
     with LocalCluster(tmp_path, *arguments, clinic_count=3, note_limit=120) as cluster:
         assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 6
         name, path = cluster.clinic_names[0], tmp_path / "model.safetensors"

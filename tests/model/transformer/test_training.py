@@ -12,6 +12,7 @@ from peermoe.model import registry
 from peermoe.model.basis import create_basis
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.factors import FactoredMatrix, Factors
+from peermoe.model.transformer import share
 from peermoe.simulation import exact
 from peermoe.simulation.network import Settings, SimulatedNetwork
 from tests.support.tiny_encoder import write_tiny_encoder
@@ -29,6 +30,8 @@ NOTES = [
     for wording in wordings
 ]
 TEXTS = [wordings[0] for wordings in TOPICS.values()]
+# With five labels or fewer, the model would be a blend.
+LABELS = [*TOPICS, "eye", "ear", "tooth"]
 CLINIC = "clinic-0"
 MATRIX = "layers.2.output.dense.weight"
 
@@ -39,7 +42,7 @@ def encoder_directory(tmp_path_factory):
     return write_tiny_encoder(tmp_path_factory.mktemp("encoder"), words)
 
 
-def train_network(directory, notes=NOTES, round_count=7, labels=TOPICS, columns=(), **options):
+def train_network(directory, notes=NOTES, round_count=7, labels=LABELS, columns=(), **options):
     spec = registry.create_spec(
         "transformer",
         list(labels),
@@ -62,6 +65,11 @@ def train_network(directory, notes=NOTES, round_count=7, labels=TOPICS, columns=
 @pytest.fixture(scope="module")
 def network(encoder_directory):
     return train_network(encoder_directory)
+
+
+@pytest.fixture(scope="module")
+def blend(encoder_directory):
+    return train_network(encoder_directory, labels=TOPICS)
 
 
 def create_trainer(network, notes=NOTES):
@@ -138,23 +146,42 @@ def test_word_of_one_note_does_not_enter_the_term_weights(network):
 
 
 @pytest.mark.parametrize(
-    ("round_number", "update_count", "has_momentum"), [(10, 8, True), (11, 9, False), (10, 3, False)]
+    ("round_number", "update_count", "momentum"), [(10, 8, 0.64), (11, 9, 0), (9, 7, 0), (10, 3, 0)]
 )
-def test_last_step_is_continued_except_after_a_gap_or_a_rollback(
-    network, round_number, update_count, has_momentum
+def test_own_step_is_continued_except_after_a_gap_a_repeat_or_a_rollback(
+    network, round_number, update_count, momentum
 ):
     experts, trainer = network.export_experts(), create_trainer(network)
-    train_round(trainer, 9, network.shared, experts)
     shared = {**network.shared, "update_count": np.array([update_count], np.float32)}
-    experts[0] = {**experts[0], "output_bias": experts[0]["output_bias"] + np.float32(1)}
-    delta = train_round(trainer, round_number, shared, experts)[0]["output_bias"]
-    assert delta == pytest.approx([0.4 * has_momentum] * 3, abs=0.01)
+    first, second, fresh = (
+        train_round(*arguments, experts)[0]["output_weight"]
+        for arguments in (
+            (trainer, 9, network.shared),
+            (trainer, round_number, shared),
+            (create_trainer(network), round_number, shared),
+        )
+    )
+    assert np.abs(first).max() > 1e-4
+    assert second - fresh == pytest.approx(momentum * first / 1.8, abs=1e-6)
+
+
+def test_contribution_of_another_author_is_not_continued(network):
+    experts, deltas = network.export_experts(), []
+    # An equal bias for all labels changes no gradient.
+    for bias in (0, 1):
+        train_round(trainer := create_trainer(network), 9, network.shared, experts)
+        changed = {**experts, 0: {**experts[0], "output_bias": experts[0]["output_bias"] + np.float32(bias)}}
+        shared = {**network.shared, "update_count": network.shared["update_count"] + 1}
+        deltas.append(train_round(trainer, 10, shared, changed)[0]["output_bias"])
+    assert deltas[1] == pytest.approx(deltas[0], abs=1e-4)
 
 
 def test_factored_and_dense_experts_give_the_same_answers(network):
     generator, dense, factored = np.random.default_rng(0), {}, {}
     for expert, tensors in network.export_experts().items():
-        factors = Factors(*(generator.normal(0, 0.3, s).astype(np.float32) for s in ((32, 2), (2, 64))))
+        rank = 1 + expert % 3
+        factors = Factors(*(generator.normal(0, 0.3, s).astype(np.float32) for s in ((32, rank), (rank, 64))))
+        tensors = {**tensors, **{n: 0 * v for n, v in tensors.items() if expert and n.startswith("layers.")}}
         dense[expert] = {**tensors, MATRIX: factors.left @ factors.right}
         factored[expert] = {**tensors, MATRIX: FactoredMatrix((32, 64), None, 1, lambda f=factors: f)}
     first, second, unchanged = (
@@ -203,20 +230,49 @@ def test_signatures_and_scores_serve_the_matcher(network):
     assert own < other
 
 
-def test_measurement_in_a_column_decides_the_label(encoder_directory):
+@pytest.mark.parametrize("label_count", [2, 6])
+def test_measurement_in_a_column_decides_the_label(encoder_directory, label_count):
     columns = ("text", "heartrate")
     rates = itertools.cycle((62, 135, 75, 150, 84, 142, 70))
     notes = [
         (create_record(columns, (t, str(r))), int(r > 120)) for (t, _), r in zip(NOTES, rates, strict=False)
     ]
-    network = train_network(encoder_directory, notes, labels=("normal", "fast"), columns=columns)
+    network = train_network(encoder_directory, notes, labels=LABELS[:label_count], columns=columns)
     records = [create_record(columns, ("wheezing", rate)) for rate in ("72", "145", "9999")]
     answers = network.answer_texts(CLINIC, records)
     assert answers.label_indices.tolist() == [0, 1, -1]
     assert answers.ignored[2] == [("heartrate", "implausible_value")]
 
 
-def test_export_predicts_with_a_copy_of_the_encoder_only(network, encoder_directory, tmp_path):
+def test_blend_trains_both_models_and_prefers_the_better_one(blend):
+    deltas = train_round(create_trainer(blend, NOTES * 5), 9, blend.shared, blend.export_experts())
+    assert len(deltas) == 8
+    assert all(delta["linear"].any() and delta[MATRIX].left.any() for delta in deltas.values())
+    assert blend.answer_texts(CLINIC, TEXTS).label_indices.tolist() == [0, 1, 2]
+    # The encoder is random.
+    prior = share.get_builtin_share({share.EVIDENCE: np.zeros_like(share.SHARES)})
+    assert share.get_builtin_share(blend.shared) > prior + 0.02
+
+
+def test_share_follows_the_evidence_of_most_clinics():
+    evidence = share.sum_evidence(np.array([[0.3] * 20, [0.9] * 20], np.float32))[share.EVIDENCE]
+    updates = np.array([*[evidence] * 6, *[0 * evidence] * 9, -1e6 * evidence])
+    weights = share.weigh_evidence(np.linalg.norm(updates, axis=1))
+    assert share.get_builtin_share({share.EVIDENCE: weights @ updates}) < 0.25
+
+
+def test_expert_without_enough_notes_is_trained_once_it_is_assigned(network):
+    trainer, experts = create_trainer(network), network.export_experts()
+    expert = min(experts.keys() - trainer.count_usage(network.shared).keys())
+    assert expert not in trainer.select_experts(9, network.shared)
+    (update,) = trainer.train_experts(9, network.shared, [expert], experts.get)
+    assert update.example_count == 5
+    assert update.delta["output_weight"].any()
+
+
+@pytest.mark.parametrize("fixture_name", ["network", "blend"])
+def test_export_predicts_with_a_copy_of_the_encoder_only(request, fixture_name, encoder_directory, tmp_path):
+    network = request.getfixturevalue(fixture_name)
     personal, path = network.trainers[CLINIC].export_personal(), tmp_path / "model.safetensors"
     path.write_bytes(write_model_file(network.model.spec, network.shared, network.export_experts(), personal))
     (tmp_path / "copy").symlink_to(encoder_directory)

@@ -1,7 +1,7 @@
 """One clinic's side of the built-in model."""
 
 import copy
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Final, NamedTuple
 
@@ -307,7 +307,9 @@ class BuiltinTrainer(SamplingTrainer):
         removal_neighbours: Sequence[str],
         shared: Tensors,
         experts: Mapping[int, Tensors],
+        predict_readings: Callable[[RoutedNotes, Sequence[Reading]], Vector] | None = None,
     ) -> list[ScoredReading]:
+        """`predict_readings` replaces this trainer's prediction, for a model that only reuses its rules."""
         assert isinstance(batch, RoutedNotes)
         if not (batch.terms.row_count and shared["linear_frequencies"].any()):
             return []
@@ -319,8 +321,10 @@ class BuiltinTrainer(SamplingTrainer):
             return []
         notes = Texts([texts[reading.row] for reading in readings], self._columns, self._options, features)
         routed = notes.route_notes(shared, self._update_local_columns(shared))
-        probabilities = self.predict_batch(
-            self._route_readings(routed, readings, batch, shared), shared, experts
+        probabilities = (
+            predict_readings(routed, readings)
+            if predict_readings
+            else self.predict_batch(self._route_readings(routed, readings, batch, shared), shared, experts)
         )
         emergencies = familiarity.find_rare_emergencies(features).rows
         return [

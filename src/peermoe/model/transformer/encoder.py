@@ -39,15 +39,20 @@ _PROBE_TEXTS: Final = ("fever", "fell from a ladder, and has pain in the left wr
 Windows = list[list[int]]
 # The lower layers' output for each window of a note, of shape (tokens, width).
 States = list[Tensor]
+# The `left` and `right` of each product that is added to a matrix.
+FactorLists = Mapping[str, Sequence[tuple[Tensor, Tensor]]]
 
 
 class LayerWeights(NamedTuple):
     """The upper layers' weights, by the names of an expert's tensors."""
 
     parameters: Mapping[str, Tensor]
-    # The `left` and `right` of each product that is added to a matrix.
-    factors: Mapping[str, Sequence[tuple[Tensor, Tensor]]]
+    factors: FactorLists
     uses_bfloat16: bool
+
+    def select_factors(self, indices: Tensor) -> "LayerWeights":
+        factors = {name: [(a[indices], b[indices]) for a, b in pairs] for name, pairs in self.factors.items()}
+        return self._replace(factors=factors)
 
 
 def has_bfloat16_instructions() -> bool:
@@ -63,7 +68,7 @@ class _Runner:
         self._layers_path, self._returns_tuple = layers_path, returns_tuple
         self._active_layers = range(0)
         self._states: Tensor | None = None
-        self._factors: Mapping[str, Sequence[tuple[Tensor, Tensor]]] = {}
+        self._factors: FactorLists = {}
         layers = self._model.get_submodule(layers_path)
         for index, layer in enumerate(layers.children()):
             layer.forward = partial(self._run_layer, index, layer.forward)
@@ -82,7 +87,7 @@ class _Runner:
 
     def _add_factors(self, name: str, _: nn.Module, inputs: tuple[Tensor], output: Tensor) -> Tensor:
         for left, right in self._factors.get(name, ()):
-            output = output + inputs[0] @ right.T @ left.T
+            output = output + inputs[0] @ right.mT @ left.mT
         return output
 
     def run_layers(
@@ -212,15 +217,22 @@ class Encoder:
         ordered = (states[index] for index in range(len(windows)))
         return [[next(ordered) for _ in note] for note in notes]
 
-    def compute_features(self, notes: Sequence[States], weights: LayerWeights) -> Tensor:
-        """Return each note's mean output, of shape (notes, width). `notes` must not be empty."""
+    def compute_features(
+        self, notes: Sequence[States], weights: LayerWeights, factor_indices: Tensor | None = None
+    ) -> Tensor:
+        """Return each note's mean output, of shape (notes, width). `notes` must not be empty.
+
+        With `factor_indices`, the factors have a further first axis, from which each note selects its own.
+        """
         windows = list(chain.from_iterable(notes))
         rows = torch.tensor([row for row, note in enumerate(notes) for _ in note])
         sums = torch.zeros(len(notes), 1)
         for indices, states, mask in _iterate_batches(windows, 0):
-            token_ids = torch.zeros_like(mask)
+            token_ids, batch_weights = torch.zeros_like(mask), weights
+            if factor_indices is not None:
+                batch_weights = weights.select_factors(factor_indices[rows[indices]])
             output = self._get_runner().run_layers(
-                self._upper_layers, token_ids, mask, states.float(), weights
+                self._upper_layers, token_ids, mask, states.float(), batch_weights
             )
             window_sums = (output.float() * mask[:, :, None]).sum(1)
             sums = sums.expand(-1, output.shape[2]).index_add(0, rows[indices], window_sums)

@@ -12,7 +12,7 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.factors import Matrix
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.model.transformer.encoder import Encoder, LayerWeights, States
-from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
+from peermoe.model.transformer.options import BUILTIN_WEIGHTS, HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
 from peermoe.model.transformer.weights import Expert, read_change
 
 _BATCH_LENGTH: Final = 16
@@ -37,7 +37,7 @@ def project_expert(expert: Expert, bases: Mapping[str, Matrix]) -> dict[str, Vec
     return {
         name: project_matrix(read_change(tensor), bases[name]) if name in bases else np.array(tensor)
         for name, tensor in expert.items()
-        if name != TERM_WEIGHTS
+        if name not in (TERM_WEIGHTS, BUILTIN_WEIGHTS)
     }
 
 

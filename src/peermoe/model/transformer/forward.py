@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-import torch
 
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
@@ -49,18 +48,11 @@ def compute_logits(
     uses_bfloat16: bool,
 ) -> tuple[Vector, Vector]:
     """Return the logits without personal parts, of shape (labels, notes), and the centred features."""
-    general = load_expert(GENERAL_EXPERT)
-    head, logits = compose_head(design, shared, general, None)
-    features = np.empty((len(routes), composer.encoder.width), np.float32)
-    for expert in np.unique(routes).tolist():
+    experts = {expert: load_expert(expert) for expert in {GENERAL_EXPERT, *routes.tolist()}}
+    features = composer.compute_features(states, routes, experts, uses_bfloat16)
+    features -= shared[initial_head.FEATURE_MEAN]
+    head, logits = compose_head(design, shared, experts.pop(GENERAL_EXPERT), None)
+    for expert, routed in experts.items():
         rows = np.flatnonzero(routes == expert)
-        routed = None if expert == GENERAL_EXPERT else load_expert(expert)
-        weights = composer.compose_weights(general, routed, uses_bfloat16)
-        with torch.no_grad():
-            features[rows] = composer.encoder.compute_features(
-                [states[row] for row in rows.tolist()], weights
-            ).numpy()
-        features[rows] -= shared[initial_head.FEATURE_MEAN]
-        if routed:
-            logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]
+        logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]
     return logits + head @ features.T, features

@@ -20,18 +20,18 @@ Delta = dict[str, Vector | Factors]
 _ANNEALING_UPDATE_COUNTS: Final = (20, 40)
 _FINAL_RATE_SHARE: Final = 0.1
 # A merge of four or more contributions doubles their mean.
-_MERGE_SCALE: Final = np.float32(2)
-_MOMENTUM: Final = np.float32(0.8)
+_MERGE_SCALE: Final = 2
+_MOMENTUM: Final = 0.8
 # A routed expert's share of the learning rate, and the share of its change that each contribution removes.
 # What several clinics' gradients do not keep confirming therefore returns to zero.
 _ROUTED_RATE_SHARE: Final = 0.25
 _ROUTED_DECAY: Final = np.float32(0.1)
 
 
-class _Base(NamedTuple):
+class _Velocity(NamedTuple):
     round_number: int
     update_count: float
-    coordinates: Tensors
+    values: Tensors
 
 
 class LocalTraining:
@@ -40,7 +40,7 @@ class LocalTraining:
         self._options = read_options(spec)
         self._composer = composer
         self._uses_bfloat16 = uses_bfloat16
-        self._previous_base: _Base | None = None
+        self._velocity: _Velocity | None = None
 
     def train_general(
         self,
@@ -50,32 +50,26 @@ class LocalTraining:
         examples: Examples,
         generator: np.random.Generator,
     ) -> Delta:
-        """Nesterov momentum without state in the merge: each author adds the last step, which is public."""
+        """Nesterov momentum without state in the merge: the authors' velocities add up to the network's.
+
+        A velocity has only its author's own steps, so no other contribution is applied again.
+        """
         bases = self._create_bases(GENERAL_EXPERT, self._options.general_rank)
-        base = _Base(round_number, float(shared["update_count"][0]), project_expert(general, bases))
-        previous, self._previous_base = self._previous_base, base
-        # After a rollback, which lowers `update_count`, the difference is no step and must not be continued.
-        if (
-            not previous
-            or previous.round_number != round_number - 1
-            or previous.update_count >= base.update_count
-        ):
-            previous = base
-        start = {
-            name: _MOMENTUM * (now - previous.coordinates[name]) for name, now in base.coordinates.items()
-        }
         changes = fine_tune_coordinates(
             self._composer.encoder,
             self._composer.compose_weights(general, None, self._uses_bfloat16),
             bases,
-            start,
+            {name: np.zeros_like(values) for name, values in project_expert(general, bases).items()},
             examples,
             self._options.learning_rate * _compute_rate_share(shared),
             generator,
         )
-        return self._expand_coordinates(
-            {name: (start[name] + changes[name]) / _MERGE_SCALE for name in start}, bases
-        )
+        update_count, previous, values = float(shared["update_count"][0]), self._velocity, changes
+        # A rollback lowers `update_count`, and the steps that it removed must not be continued.
+        if previous and previous.round_number == round_number - 1 and previous.update_count <= update_count:
+            values = {name: _MOMENTUM * previous.values[name] + changes[name] for name in changes}
+        self._velocity = _Velocity(round_number, update_count, values)
+        return self._create_delta({name: changes[name] + _MOMENTUM * values[name] for name in changes}, bases)
 
     def train_routed(
         self,
@@ -99,9 +93,7 @@ class LocalTraining:
             self._options.learning_rate * _ROUTED_RATE_SHARE,
             generator,
         )
-        return self._expand_coordinates(
-            {name: (start[name] + changes[name]) / _MERGE_SCALE for name in start}, bases
-        )
+        return self._create_delta({name: start[name] + changes[name] for name in start}, bases)
 
     def _create_bases(self, expert: int, rank: int) -> dict[str, Matrix]:
         shapes, seed = self._spec.expert_shapes, self._spec.seed
@@ -110,7 +102,10 @@ class LocalTraining:
             for name in self._composer.encoder.matrix_names
         }
 
-    def _expand_coordinates(self, coordinates: Tensors, bases: Mapping[str, Matrix]) -> Delta:
+    def _create_delta(self, step: Tensors, bases: Mapping[str, Matrix]) -> Delta:
+        coordinates = {
+            name: np.divide(values, _MERGE_SCALE, dtype=np.float32) for name, values in step.items()
+        }
         delta: Delta = dict(coordinates)
         delta |= {name: Factors(coordinates[name], basis) for name, basis in bases.items()}
         shapes = self._spec.expert_shapes

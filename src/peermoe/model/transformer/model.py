@@ -12,9 +12,10 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
 from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
-from peermoe.model.transformer import initial_head
+from peermoe.model.transformer import initial_head, share
 from peermoe.model.transformer.files import find_encoder_files
 from peermoe.model.transformer.options import (
+    BUILTIN_WEIGHTS,
     HEAD_BIAS,
     HEAD_WEIGHT,
     LAYER_PREFIX,
@@ -30,6 +31,10 @@ if TYPE_CHECKING:
 
 _DEFAULT_EXPERT_BYTES: Final = 20_000_000
 _MAX_EXPERT_BYTES: Final = 256 << 20
+# With more labels, the built-in model's experts would exceed a rural clinic's bytes for a round.
+_MAX_BLEND_LABEL_COUNT: Final = 5
+# As many as the built-in model trains alone.
+_BLEND_DEFAULTS: Final = {"routed_experts_per_round": 7}
 
 
 def create_spec(
@@ -43,7 +48,8 @@ def create_spec(
     expert_bytes = _DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
     if expert_bytes > _MAX_EXPERT_BYTES:
         raise InputError(f"the expert size must be at most {_MAX_EXPERT_BYTES} bytes, got {expert_bytes}")
-    parsed = parse_options(dict(options or {}))
+    label_count, is_blend = len(labels), len(labels) <= _MAX_BLEND_LABEL_COUNT
+    parsed = parse_options({**(_BLEND_DEFAULTS if is_blend else {}), **(options or {})})
     spec = builtin.create_spec(labels, None, seed, None, columns)
     files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
     source = parsed.encoder if files.revision else str(files.directory.resolve())
@@ -54,19 +60,20 @@ def create_spec(
     from peermoe.model.transformer.encoder import Encoder
 
     encoder = Encoder(files, lambda layer_bytes: max(1, round(expert_bytes / layer_bytes)))
-    label_count, bucket_count = len(labels), compute_bucket_count(len(labels))
+    # Both models of a blend read one table of term frequencies.
+    bucket_count = spec.expert_shapes[BUILTIN_WEIGHTS][1] if is_blend else compute_bucket_count(label_count)
     shared_shapes = builtin.compute_shared_shapes(
         label_count, parsed.create_input_options(), bucket_count, columns
     )
+    # Without a blend, the gate reads only the label count from the built-in model's classifier.
+    shared_shapes |= {share.EVIDENCE: share.SHARES.shape} if is_blend else {"linear": (label_count, 1)}
     head_shapes = {HEAD_WEIGHT: (label_count, encoder.width), HEAD_BIAS: (label_count,)}
+    head_shapes |= spec.expert_shapes if is_blend else {}
     return msgspec.structs.replace(
         spec,
         name=MODEL_NAME,
         expert_shapes=encoder.shapes | head_shapes | {TERM_WEIGHTS: (label_count * bucket_count,)},
-        # The gate reads only the label count from the built-in model's classifier.
-        shared_shapes=shared_shapes
-        | {"linear": (label_count, 1)}
-        | initial_head.compute_shapes(label_count, encoder.width),
+        shared_shapes=shared_shapes | initial_head.compute_shapes(label_count, encoder.width),
         update_rank=max(parsed.general_rank, parsed.routed_rank),
         experts_per_round=1 + parsed.routed_experts_per_round,
         options=msgspec.structs.asdict(parsed),
@@ -107,9 +114,11 @@ class TransformerModel:
         }
 
     def create_trainer(self, clinic: str) -> Trainer:
+        from peermoe.model.transformer.blend import BlendedTrainer
         from peermoe.model.transformer.trainer import TransformerTrainer
 
-        return TransformerTrainer(self.spec, clinic, self._composer)
+        trainer_type = BlendedTrainer if BUILTIN_WEIGHTS in self.spec.expert_shapes else TransformerTrainer
+        return trainer_type(self.spec, clinic, self._composer)
 
 
 def _view_zeros(shape: tuple[int, ...]) -> FactoredMatrix:

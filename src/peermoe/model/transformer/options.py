@@ -12,10 +12,11 @@ DEFAULT_ENCODER: Final = "sentence-transformers/all-MiniLM-L6-v2"
 
 # An expert's other tensors are changes of the encoder's parameters: this, a layer's index and their names.
 LAYER_PREFIX: Final = "layers."
-# These sort after the layers, whose matrices thereby start at a block of the dense encodings.
 HEAD_WEIGHT: Final = "output_weight"
 HEAD_BIAS: Final = "output_bias"
 TERM_WEIGHTS: Final = "terms"
+# Only in a blend.
+BUILTIN_WEIGHTS: Final = "linear"
 
 Rank = Annotated[int, msgspec.Meta(ge=1, le=256)]
 
@@ -40,7 +41,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
     def create_input_options(self) -> builtin.Options:
         """Return the options of the parts that all shipped models share: terms, columns and the gate."""
-        return builtin.Options(min_note_count=self.min_note_count)
+        return builtin.Options(min_note_count=self.min_note_count, personalise=self.personalise)
 
 
 def parse_options(values: dict[str, object]) -> Options:

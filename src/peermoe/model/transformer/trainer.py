@@ -1,18 +1,19 @@
 """One clinic's side of the transformer."""
 
 import copy
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.columns import Note, join_words
 from peermoe.errors import InputError
 from peermoe.model.acuity import find_urgent_indices
-from peermoe.model.builtin import gate, selection
+from peermoe.model.builtin import gate
 from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.features import Indices, Reading
 from peermoe.model.builtin.label_order import compute_scaled_basis, is_ordered
 from peermoe.model.builtin.measurements import IgnoredCells
 from peermoe.model.builtin.notes import Notes, RoutedNotes, count_routes
@@ -21,7 +22,7 @@ from peermoe.model.builtin.solver import compute_losses, compute_probabilities, 
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.statistics import GATE_UPDATE_COUNT, build_update, detect_uninformative_labels
 from peermoe.model.builtin.trainer import BuiltinTrainer
-from peermoe.model.ignored import UntrainedWords
+from peermoe.model.ignored import ScoredReading, UntrainedWords
 from peermoe.model.prediction import UNTRAINED_MODEL
 from peermoe.model.protocol import (
     ExpertLoader,
@@ -48,7 +49,8 @@ from peermoe.progress import ProgressCallback, ignore_progress
 # The general expert makes a pass over a clinic's notes in this many rounds, unless they are very few or many.
 _ROUNDS_PER_PASS: Final = 8
 _MIN_GENERAL_NOTE_COUNT: Final = 16
-_MAX_ROUTED_NOTE_COUNT: Final = 16
+# Over all routed experts of a round.
+_MAX_ROUTED_NOTE_COUNT: Final = 64
 _MAX_PERSONAL_NOTE_COUNT: Final = 256
 # For the term model, the signatures and the shared update, none of which runs the encoder.
 _MAX_TERM_NOTE_COUNT: Final = 1024
@@ -58,6 +60,8 @@ _MAX_MEAN_CHARACTER_COUNT: Final = 300
 _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 # Notes per step of `precompute_round` and of a prediction.
 _STEP_LENGTH: Final = 64
+# It separates the exported personal tensors from those of the built-in model.
+_PERSONAL_PREFIX: Final = "transformer."
 
 
 class TrainingNotes(NamedTuple):
@@ -72,7 +76,7 @@ class TrainingNotes(NamedTuple):
 
 
 @dataclass(frozen=True)
-class _Batch:
+class TransformerBatch:
     routed: RoutedNotes
     texts: Sequence[str]
 
@@ -90,8 +94,8 @@ class TransformerTrainer(SamplingTrainer):
         self._spec, self._clinic, self._composer = spec, clinic, composer
         self._options = options = read_options(spec)
         self._input_options = options.create_input_options()
-        # It parses, routes and checks notes as in the other shipped models. It never trains or predicts.
-        self._reader = BuiltinTrainer(spec, clinic, self._input_options)
+        # It parses, routes and checks notes as in the other shipped models. Only a blend trains it.
+        self._builtin = BuiltinTrainer(spec, clinic, self._input_options)
         self._uses_bfloat16 = options.bfloat16 and has_bfloat16_instructions()
         self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
         self._training = LocalTraining(spec, composer, self._uses_bfloat16)
@@ -110,14 +114,14 @@ class TransformerTrainer(SamplingTrainer):
 
     def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> TrainingNotes:
         return TrainingNotes(
-            self._reader.prepare_sample(sample, on_progress), list(map(join_words, sample.texts))
+            self._builtin.prepare_sample(sample, on_progress), list(map(join_words, sample.texts))
         )
 
     def precompute_round(
         self, notes: TrainingNotes, round_number: int, shared: Tensors, load_expert: ExpertLoader
     ) -> Iterator[None]:
         for rows in (
-            *self._select_rows(notes, round_number, shared).values(),
+            self._select_rows(notes, round_number, shared, GENERAL_EXPERT),
             self._select_personal_rows(notes),
         ):
             for start in range(0, len(rows), _STEP_LENGTH):
@@ -125,21 +129,21 @@ class TransformerTrainer(SamplingTrainer):
                 yield
 
     def adopt_sample(self, notes: TrainingNotes) -> None:
-        self._reader.adopt_sample(notes.parsed)
+        self._builtin.adopt_sample(notes.parsed)
         self._notes = notes
 
     def copy_trainer(self) -> "TransformerTrainer":
         """A fit replaces the attributes of the trainer, and changes none in place."""
         trainer = copy.copy(self)
-        trainer._reader = self._reader.copy_trainer()
+        trainer._builtin = self._builtin.copy_trainer()
         trainer.adopt_sample(self._notes._replace(parsed=self._notes.parsed.copy_notes()))
         return trainer
 
     def count_usage(self, shared: Tensors) -> dict[int, int]:
-        return self._reader.count_usage(shared)
+        return self._builtin.count_usage(shared)
 
     def list_incompatible_columns(self, shared: Tensors) -> list[str]:
-        return self._reader.list_incompatible_columns(shared)
+        return self._builtin.list_incompatible_columns(shared)
 
     def _load_states(self, notes: TrainingNotes, rows: Indices) -> list[States]:
         return self._activations.load_states([notes.texts[row] for row in rows])
@@ -147,34 +151,31 @@ class TransformerTrainer(SamplingTrainer):
     def _create_generator(self, *key: object) -> np.random.Generator:
         return create_generator(self._spec.seed, self._clinic, *key)
 
-    def _select_rows(self, notes: TrainingNotes, round_number: int, shared: Tensors) -> dict[int, Indices]:
-        """Return the notes on which each expert's layers train in this round."""
-        parsed, options, min_count = notes.parsed, self._options, self._options.min_note_count
-        rows = self._create_generator("order").permutation(np.flatnonzero(parsed.is_uniform))
-        if len(rows) < min_count:
-            return {}
-        count = min(
-            max(len(rows) // _ROUNDS_PER_PASS, _MIN_GENERAL_NOTE_COUNT), options.max_training_note_count
-        )
-        count = len(notes.limit_rows(rows, count, min_count))
-        selected = {GENERAL_EXPERT: np.roll(rows, -round_number * count)[:count]}
-        if shared["update_count"][0] < GATE_UPDATE_COUNT or not options.routed_experts_per_round:
-            return selected
-        rows = self._create_generator(round_number, "routed").permutation(rows[~parsed.is_held_out[rows]])
-        routes = parsed.get_routed(shared).routes[rows]
-        probabilities = selection.compute_inclusion_probabilities(
-            count_routes(routes), shared["note_counts"], min_count, self._spec.experts_per_round
-        )
-        phase = self._create_generator("experts").random()
-        for expert in selection.sample_experts(probabilities, phase, round_number):
-            selected.setdefault(
-                expert, notes.limit_rows(rows[routes == expert], _MAX_ROUTED_NOTE_COUNT, min_count)
-            )
-        return selected
+    def _get_training_mask(self, notes: Notes, shared: Tensors) -> NDArray[np.bool_]:
+        return notes.is_uniform
 
-    def _select_term_rows(self, round_number: int) -> Indices:
+    def _select_rows(self, notes: TrainingNotes, round_number: int, shared: Tensors, expert: int) -> Indices:
+        """Return the notes on which the expert's layers train in this round: none, or `min_note_count`."""
+        parsed, min_count = notes.parsed, self._options.min_note_count
+        is_trained = self._get_training_mask(parsed, shared)
+        if expert == GENERAL_EXPERT:
+            rows = self._create_generator("order").permutation(parsed.count)
+            rows = rows[is_trained[rows]]
+            count = max(len(rows) // _ROUNDS_PER_PASS, _MIN_GENERAL_NOTE_COUNT)
+            count = len(notes.limit_rows(rows, min(count, self._options.max_training_note_count), min_count))
+            return np.roll(rows, -round_number * count)[: count * (len(rows) >= min_count)]
+        rows = np.flatnonzero(is_trained & ~parsed.is_held_out)
+        rows = self._create_generator(round_number, "rows", expert).permutation(rows)
+        # Other clinics' saved work may wait for this author, so other topics' notes make up the minimum.
+        is_other = parsed.get_routed(shared).routes[rows] != expert
+        count = max(int(np.count_nonzero(~is_other)), min_count) * (len(rows) >= min_count)
+        max_count = _MAX_ROUTED_NOTE_COUNT // max(self._options.routed_experts_per_round, 1)
+        return notes.limit_rows(rows[np.argsort(is_other, kind="stable")[:count]], max_count, min_count)
+
+    def _select_term_rows(self, round_number: int, shared: Tensors) -> Indices:
         parsed = self._notes.parsed
-        rows = self._create_generator(round_number, "terms").permutation(np.flatnonzero(parsed.is_uniform))
+        rows = np.flatnonzero(self._get_training_mask(parsed, shared))
+        rows = self._create_generator(round_number, "terms").permutation(rows)
         return np.sort(parsed.limit_batch(rows, _MAX_TERM_NOTE_COUNT))
 
     def _select_personal_rows(self, notes: TrainingNotes) -> Indices:
@@ -186,18 +187,33 @@ class TransformerTrainer(SamplingTrainer):
     # Training
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        return {e: len(rows) for e, rows in self._select_rows(self._notes, round_number, shared).items()}
+        selected = self._list_rows(round_number, shared, self._select_builtin_experts(round_number, shared))
+        return {expert: len(rows) for expert, rows in selected.items()}
+
+    def _select_builtin_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
+        counts, is_gate_fitted = (
+            self._builtin.select_experts(round_number, shared),
+            shared["update_count"][0] >= GATE_UPDATE_COUNT,
+        )
+        return {
+            expert: count for expert, count in counts.items() if is_gate_fitted or expert == GENERAL_EXPERT
+        }
+
+    def _list_rows(self, round_number: int, shared: Tensors, experts: Iterable[int]) -> dict[int, Indices]:
+        selected = {
+            expert: self._select_rows(self._notes, round_number, shared, expert) for expert in experts
+        }
+        return {expert: rows for expert, rows in selected.items() if len(rows)}
 
     def train_experts(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> Iterator[ExpertUpdate]:
         notes, labels = self._notes, self._notes.parsed.labels
-        selected = self._select_rows(notes, round_number, shared)
         # The notes may have changed since `select_experts`.
-        if not (experts := [expert for expert in experts if expert in selected]):
+        if not (selected := self._list_rows(round_number, shared, experts)):
             return
         general, routed_notes = load_expert(GENERAL_EXPERT), notes.parsed.get_routed(shared)
-        term_rows = self._select_term_rows(round_number)
+        term_rows = self._select_term_rows(round_number, shared)
         term_design = create_design(routed_notes, term_rows, shared)
         term_logits = term_design.multiply_weights(general[TERM_WEIGHTS])
         weight = (
@@ -205,8 +221,8 @@ class TransformerTrainer(SamplingTrainer):
         )
         bias = personal.fit_bias(term_logits, labels[term_rows])
         feature_mean = shared[initial_head.FEATURE_MEAN]
-        for expert in experts:
-            rows, generator = selected[expert], self._create_generator(round_number, expert)
+        for expert, rows in selected.items():
+            generator = self._create_generator(round_number, expert)
             states, design = self._load_states(notes, rows), create_design(routed_notes, rows, shared)
             if expert == GENERAL_EXPERT:
                 head, offsets = forward.compose_encoder_head(design, shared, general)
@@ -224,24 +240,25 @@ class TransformerTrainer(SamplingTrainer):
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
     ) -> SharedUpdate | None:
-        parsed, rows = self._notes.parsed, self._select_term_rows(round_number)
+        parsed, rows = self._notes.parsed, self._select_term_rows(round_number, shared)
         if len(rows) < self._options.min_note_count:
             return None
         tensors = build_update(parsed, rows, shared, shared["linear"], 1.0, self._input_options)
         tensors.pop("linear", None)
-        if initial_head.get_update_shapes(shared):
-            tensors |= self._sum_features(shared, load_expert)
+        tensors |= self._sum_features(shared, load_expert)
         return SharedUpdate(tensors, parsed.total_count, {"row_count": len(rows)})
 
     def _sum_features(self, shared: Tensors, load_expert: ExpertLoader) -> dict[str, Vector]:
         """Before the initial head is fitted, the mean by which features are centred is zero."""
+        if not initial_head.get_update_shapes(shared):
+            return {}
         rows = self._select_personal_rows(self._notes)
         _, features = self._compute_training_logits(rows, shared, load_expert)
         return initial_head.sum_features(features, self._notes.parsed.labels[rows], len(self._spec.labels))
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._general = load_expert(GENERAL_EXPERT)
-        self._reader.list_incompatible_columns(shared)
+        self._builtin.list_incompatible_columns(shared)
         if self._options.personalise and len(rows := self._select_personal_rows(self._notes)):
             parsed = self._notes.parsed
             logits, features = self._compute_training_logits(rows, shared, load_expert)
@@ -266,7 +283,7 @@ class TransformerTrainer(SamplingTrainer):
 
         The general expert has no signature and is never split, so that an export has no cohort's bias.
         """
-        parsed, rows = self._notes.parsed, self._select_term_rows(0)
+        parsed, rows = self._notes.parsed, self._select_term_rows(0, shared)
         if not len(rows := rows[~parsed.is_held_out[rows]]):
             return {}
         routed = parsed.get_routed(shared)
@@ -298,10 +315,10 @@ class TransformerTrainer(SamplingTrainer):
     # Prediction
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
-        return _Batch(self._reader.route_texts(texts, shared), list(map(join_words, texts)))
+        return TransformerBatch(self._builtin.route_texts(texts, shared), list(map(join_words, texts)))
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
-        assert isinstance(batch, _Batch)
+        assert isinstance(batch, TransformerBatch)
         encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
         probabilities = np.empty((len(routes), len(self._spec.labels)), np.float32)
         order = np.argsort(routes, kind="stable")
@@ -320,18 +337,18 @@ class TransformerTrainer(SamplingTrainer):
     def find_abstain_reasons(
         self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]
     ) -> Sequence[str | None]:
-        assert isinstance(batch, _Batch)
+        assert isinstance(batch, TransformerBatch)
         if batch.texts and not experts[GENERAL_EXPERT][HEAD_WEIGHT].any():
             return [UNTRAINED_MODEL] * len(batch.texts)
         if not shared["linear_frequencies"].any():
             return [None] * len(batch.texts)
-        return self._reader.find_abstain_reasons(batch.routed, shared, experts)
+        return self._builtin.find_abstain_reasons(batch.routed, shared, experts)
 
     def find_untrained_words(
         self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
     ) -> UntrainedWords:
         """The pretrained encoder reads every word, but only training shows that one is an emergency."""
-        assert isinstance(batch, _Batch)
+        assert isinstance(batch, TransformerBatch)
         if not (batch.texts and shared["linear_frequencies"].any()):
             return UntrainedWords()
         if (cached := self._familiarity) is None or cached[0] is not shared:
@@ -339,20 +356,41 @@ class TransformerTrainer(SamplingTrainer):
             cached = self._familiarity = shared, FamiliarityTest(shared, self._input_options, is_acuity)
         return cached[1].find_rare_emergencies(batch.routed.features)
 
+    def score_other_readings(
+        self,
+        batch: RoutedBatch,
+        texts: Sequence[Note],
+        removal_neighbours: Sequence[str],
+        shared: Tensors,
+        experts: Mapping[int, Tensors],
+    ) -> list[ScoredReading]:
+        assert isinstance(batch, TransformerBatch)
+
+        def predict_readings(routed: RoutedNotes, readings: Sequence[Reading]) -> Vector:
+            # `experts` has only those of the original notes.
+            routed = replace(routed, routes=batch.routed.routes[[reading.row for reading in readings]])
+            return self.predict_batch(
+                TransformerBatch(routed, [reading.text for reading in readings]), shared, experts
+            )
+
+        return self._builtin.score_other_readings(
+            batch.routed, texts, removal_neighbours, shared, experts, predict_readings
+        )
+
     def select_trained_words(self, words: Sequence[str], shared: Tensors) -> set[str]:
-        return self._reader.select_trained_words(words, shared)
+        return self._builtin.select_trained_words(words, shared)
 
     def export_personal(self) -> Tensors:
-        return {**self._reader.export_personal(), **self._personal._asdict()}
+        parts = {_PERSONAL_PREFIX + name: tensor for name, tensor in self._personal._asdict().items()}
+        return {**self._builtin.export_personal(), **parts}
 
     def import_personal(self, tensors: Tensors) -> None:
-        zeros = personal.create_zero_parts(*self._personal.head.shape)
-        offsets, head = (
-            np.array(tensors.get(name, value), np.float32) for name, value in zeros._asdict().items()
-        )
-        if head.shape != zeros.head.shape:
-            raise InputError(
-                f"the personal tensor 'head' has shape {head.shape}, expected {zeros.head.shape}"
-            )
-        self._reader.import_personal({name: tensor for name, tensor in tensors.items() if name != "head"})
-        self._personal = personal.PersonalParts(offsets, head)
+        others, parts = dict(tensors), []
+        for name, zeros in personal.create_zero_parts(*self._personal.head.shape)._asdict().items():
+            parts.append(tensor := np.array(others.pop(_PERSONAL_PREFIX + name, zeros), np.float32))
+            if tensor.shape != zeros.shape:
+                raise InputError(
+                    f"the personal tensor {name!r} has shape {tensor.shape}, expected {zeros.shape}"
+                )
+        self._builtin.import_personal(others)
+        self._personal = personal.PersonalParts(*parts)

@@ -1,0 +1,89 @@
+"""With few labels, the transformer also contains the built-in model, and mixes their probabilities.
+
+That model reads negations, vital signs and ordered labels far better from few notes. Validation notes, which
+train neither, decide its share. See journal/transformer-model.md.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.model.builtin.layers import compute_layer_logits
+from peermoe.model.builtin.notes import Notes
+from peermoe.model.builtin.solver import compute_losses
+from peermoe.model.builtin.statistics import MAX_VALIDATION_NOTE_COUNT
+from peermoe.model.protocol import (
+    ExpertLoader,
+    ExpertUpdate,
+    HeldOutScore,
+    RoutedBatch,
+    SharedUpdate,
+    Signature,
+    Tensors,
+    Vector,
+)
+from peermoe.model.transformer import share
+from peermoe.model.transformer.options import BUILTIN_WEIGHTS
+from peermoe.model.transformer.trainer import TransformerBatch, TransformerTrainer
+
+
+def _select_builtin_weights(load_expert: ExpertLoader) -> ExpertLoader:
+    return lambda expert: {BUILTIN_WEIGHTS: load_expert(expert)[BUILTIN_WEIGHTS]}
+
+
+class BlendedTrainer(TransformerTrainer):
+    def _get_training_mask(self, notes: Notes, shared: Tensors) -> NDArray[np.bool_]:
+        return notes.is_uniform & ~notes.get_validation_mask(shared)
+
+    def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
+        return self._select_builtin_experts(round_number, shared)
+
+    def train_experts(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> Iterator[ExpertUpdate]:
+        loader = _select_builtin_weights(load_expert)
+        updates = {u.expert: u for u in self._builtin.train_experts(round_number, shared, experts, loader)}
+        for other in super().train_experts(round_number, shared, list(updates), load_expert):
+            yield replace(updates[other.expert], delta={**other.delta, **updates[other.expert].delta})
+
+    def train_shared(
+        self, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> SharedUpdate | None:
+        if not (
+            update := self._builtin.train_shared(round_number, shared, _select_builtin_weights(load_expert))
+        ):
+            return None
+        notes = self._notes.parsed
+        rows = np.flatnonzero(notes.get_validation_mask(shared))[-MAX_VALIDATION_NOTE_COUNT:]
+        likelihoods = np.zeros((2, len(rows)), np.float32)
+        if len(rows):
+            routed = notes.get_routed(shared)
+            layers = compute_layer_logits(
+                routed.terms.select_rows(rows), routed.routes[rows], shared, load_expert
+            )
+            logits = layers.sum(axis=0), self._compute_training_logits(rows, shared, load_expert)[0]
+            likelihoods = np.exp([-compute_losses(values, notes.labels[rows]) for values in logits])
+        tensors = {
+            **update.tensors,
+            **self._sum_features(shared, load_expert),
+            **share.sum_evidence(likelihoods),
+        }
+        return SharedUpdate(tensors, update.example_count, update.scalars)
+
+    def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
+        self._builtin.personalise_model(round_number, shared, _select_builtin_weights(load_expert))
+        super().personalise_model(round_number, shared, load_expert)
+
+    def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
+        return self._builtin.compute_signatures(shared, _select_builtin_weights(load_expert))
+
+    def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
+        return self._builtin.score_expert(expert, shared, weights)
+
+    def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
+        assert isinstance(batch, TransformerBatch)
+        builtin_share = share.get_builtin_share(shared)
+        builtin = self._builtin.predict_batch(batch.routed, shared, experts)
+        return builtin_share * builtin + (1 - builtin_share) * super().predict_batch(batch, shared, experts)
