@@ -46,10 +46,10 @@ from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE, WITNESS_ROLE
 
 # The expert size sets the allowance, and with it the heartbeat intervals.
 SETTINGS = ModelSettings(model=SYNTHETIC_MODEL, expert_bytes=20_000_000, options={"shared_sample_size": 0})
-# Low-rank experts have deferred remainders. The shared updates have 60 MB, as those of the neural model do.
+# The shared updates have 60 MB, as those of the neural model do.
 DEPLOYED_SETTINGS = msgspec.structs.replace(SETTINGS, options={"shared_sample_size": 192, "row_count": 1000})
 CLINICS_PER_DRIVER = 800
-# The remainders of one round are saved before the next opens.
+# Leaves idle time between rounds.
 DEPLOYED_INTERVAL_S_PER_CLINIC = 0.007
 # The history checker polls the ledger this often. It and 126 machines of a fleet poll the status.
 LEDGER_POLL_S, STATUS_POLL_S = 0.1, 0.02
@@ -253,7 +253,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after one that is not")
     parser.add_argument("--spread", type=float, default=1.2, help="seconds that the slowest uploads take")
     parser.add_argument(
-        "--deployed", action="store_true", help="add idle time, remainders, shared updates and API pollers"
+        "--deployed", action="store_true", help="add idle time, shared updates and API pollers"
     )
     parser.add_argument(
         "--no-recovery", dest="recovery", action="store_false", help="do not restart the coordinator"

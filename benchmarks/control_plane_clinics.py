@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from peermoe.blobs.messages import Fetch, Store, Stored
-from peermoe.blobs.plan import ROOT_COUNT, MergePlan, Plan, compute_plan_hash
+from peermoe.blobs.plan import ROOT_COUNT, MergePlan, compute_plan_hash
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
@@ -41,7 +41,7 @@ _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
 _CALL_DECODER = msgspec.msgpack.Decoder(Fetch | Store | control.SumMasks)
 _STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
 _TRAINING_S = 0.1
-_CONTRIBUTION_BYTES, _TAIL_BYTES = 38_000, 10_000_000
+_CONTRIBUTION_BYTES = 38_000
 _MERGE_S = 0.5
 _DOWNLOAD_S = 0.3
 _UNMASKING_KEY, _ENVELOPE = bytes(32), bytes(112)
@@ -229,13 +229,10 @@ class SimulatedClinic:
         if submission.outcome is None:
             self._loop.call_at(submission.due_at, self._step_author, author.Tick(submission.due_at))
 
-    def _finish_merge(self, plan: Plan) -> None:
+    def _finish_merge(self, plan: MergePlan) -> None:
         plan_hash = compute_plan_hash(plan)
         digests = [compute_digest(plan_hash + bytes([index])) for index in range(3)]
-        result: control.PlanResult = control.MergeResult(*digests)
-        if not isinstance(plan, MergePlan):
-            result = control.RemainderResult(digests[0], _CONTRIBUTION_BYTES, digests[1], _TAIL_BYTES)
-            digests = result.list_digests()
+        result = control.MergeResult(*digests)
         for digest in digests:
             self.hold_pin(plan.create_pin(digest))
         self._link.send_message(control.Merged(plan_hash, result), 0.0)

@@ -2,7 +2,7 @@
 
 python -m benchmarks.ledger --clinics 1200 --rounds 40
 
-The records are those of the neural model, with a deferred remainder for each merge. Digests, sizes, norms and
+The records are those of the neural model. Digests, sizes, norms and
 example counts are random, clinics arrive in any order, and each contribution has a random pair of holders.
 """
 
@@ -68,7 +68,6 @@ class Workload:
         merged = [expert for expert in experts if self._state.lineages[expert].pending]
         yield from ([self._create_merge(expert)] for expert in merged)
         yield [records.RoundClosed(round=number)]
-        yield from ([self._create_remainder(expert)] for expert in merged)
         if number % 24 == 0:
             yield [records.ReleaseCreated(name=f"daily-{number}", round=number, created_at=time.time())]
 
@@ -114,20 +113,7 @@ class Workload:
             step_size=self._random.randrange(1 << 16),
             remainder_size=self._random.randrange(1 << 16),
             package_size=self._random.randrange(1 << 20),
-            added_remainder_ids=head.remainder_ids,
-            defers_remainder=True,
             norm_history=NormHistory(self._random.random(), is_from_trainers=True),
-        )
-
-    def _create_remainder(self, expert: int) -> records.Record:
-        return records.RemainderSaved(
-            expert=expert,
-            version=self._state.get_head(expert).number,
-            lead_digest=self._draw_digest(),
-            lead_size=self._random.randrange(1 << 16),
-            tail_digest=self._draw_digest(),
-            tail_size=self._random.randrange(1 << 23),
-            holders=tuple(self._random.sample(self._holders, 2)),
         )
 
 

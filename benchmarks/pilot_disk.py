@@ -28,7 +28,7 @@ from tests.support.cluster import COORDINATOR, LocalCluster
 
 CLINIC_COUNT = 6
 DAILY_ARRIVAL_FRACTION = 0.24
-# For the last deferred remainders and the release of surplus copies.
+# For the release of surplus copies.
 DRAIN_S = 45
 
 
@@ -77,14 +77,14 @@ def run_pilot(cluster: Any, notes: NoteSource, day_count: int, rounds_per_day: i
             notes.append_notes(DAILY_ARRIVAL_FRACTION / rounds_per_day)
             run_rounds(cluster, 1)
         cluster.post_json(COORDINATOR, "/v1/releases", {"name": f"day-{day}"})
-        saved = cluster.read_ledger("remainder_saved", after=sequence)
+        saved = cluster.read_ledger("version_committed", after=sequence)
         sequence = max((row["sequence"] for row in saved), default=sequence)
-        tail_sizes = {row["expert"]: row["tail_size"] for row in saved}.values()
+        sizes = {row["expert"]: row["package_size"] + row["remainder_size"] for row in saved}.values()
         progress = {
             "day": day,
             "note_count": notes.note_count,
-            "changed_expert_count": len(tail_sizes),
-            "tail_mb": round(sum(tail_sizes) / 1e6),
+            "changed_expert_count": len(sizes),
+            "changed_mb": round(sum(sizes) / 1e6),
             "state_gb": measure_state_gb(cluster),
         }
         print(json.dumps(progress), flush=True)

@@ -29,8 +29,8 @@ def check_records(records: list[Record], plan: Plan, report: Report) -> None:
             check_rule(
                 report, "holders_are_inbound", all(plan.links[name].inbound for name in holders), record
             )
-        if record["type"] == "holders_changed":
-            check_rule(report, "remainder_survives", not record["remainder_lost"], record)
+        if record["type"] in ("holders_changed", "remainder_lost"):
+            check_rule(report, "remainder_survives", record["type"] != "remainder_lost", record)
     _check_selection(records, report)
     _check_moves(records, report)
     _check_retirements(records, report)

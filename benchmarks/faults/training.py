@@ -1,4 +1,4 @@
-"""Checks that trainers' contributions count once through a split, snapshots and a rollback.
+"""Checks that trainers' contributions count once through a split and a rollback.
 
 Each bug on the path of low-rank merges must be reported, and the run without one must pass.
 
@@ -16,17 +16,13 @@ from typing import Any
 from benchmarks.faults.bugs import create_environment
 from benchmarks.faults.harness import generate_data, read_report, run_cluster, start_checker
 from peermoe.cli.node_api import NodeApi, find_coordinator
-from peermoe.testing.checker.training_tracers import CYCLE_ROUND_COUNT, TRACED_ROUND_COUNT
 
 # bug -> the rule that it must violate
 BUGS = {
     "double-merge": "P2 trainer_count",
     "lost-contribution": "P2 trainer_count",
-    "dropped-lead": "P2 training_mismatch",
-    "dropped-tail": "P2 training_mismatch",
-    "doubled-tail": "P2 training_mismatch",
-    "split-drops-remainder": "progress remainder_never_added",
-    "rollback-drops-remainder": "progress remainder_never_added",
+    "split-drops-remainder": "P2 remainder_dropped",
+    "rollback-drops-remainder": "P2 remainder_dropped",
 }
 _CLUSTER_OPTIONS = "--model peermoe.testing.traced_model:create_model --matching residual-unconfirmed"
 _CHECKER_OPTIONS = "--duration 3600 --readers 1 --traced-experts 1 --settle-timeout 20"
@@ -44,16 +40,16 @@ def _wait_for_round(api: NodeApi, round_number: int) -> None:
 def check_traced_training(directory: Path, bug: str = "") -> dict[str, Any]:
     """Return the checker's report."""
     generate_data(directory, "skew", 10, seed=1)
-    options = [*_CLUSTER_OPTIONS.split(), "--round-interval", "0.2"]
+    options = [*_CLUSTER_OPTIONS.split(), "--round-interval", "0.2", "--encoding", "int8"]
     with (
         run_cluster(directory, options, create_environment(bug)) as cluster_path,
         start_checker(cluster_path, directory, _CHECKER_OPTIONS.split()) as checker,
     ):
         api = find_coordinator(None, cluster_path)
-        # The cohort splits after round 6. The rollback undoes tracers, and restores a large remainder.
-        _wait_for_round(api, TRACED_ROUND_COUNT + 2)
-        api.request_json("POST", "/v1/rollbacks", {"round": TRACED_ROUND_COUNT - 1})
-        _wait_for_round(api, CYCLE_ROUND_COUNT)
+        # The cohort splits after round 6, and the rollback undoes tracers on both sides.
+        _wait_for_round(api, 10)
+        api.request_json("POST", "/v1/rollbacks", {"round": 7})
+        _wait_for_round(api, 20)
         checker.send_signal(signal.SIGUSR1)
     return read_report(directory)
 

@@ -264,7 +264,7 @@ async def test_download_is_not_hedged_while_the_downlink_runs_near_its_peak():
     assert not downlink.is_bottleneck(Priority.FOREGROUND)
 
 
-@pytest.mark.parametrize(("priority", "is_urgent"), [(Priority.MERGE, True), (Priority.REMAINDER, False)])
+@pytest.mark.parametrize(("priority", "is_urgent"), [(Priority.MERGE, True), (Priority.REPAIR, False)])
 async def test_inputs_of_a_remainder_suspend_the_refresh_of_neither_side(tmp_path, priority, is_urgent):
     async with open_network(tmp_path) as network:
         holder = ExchangeNode(network, "holder", LinkConfig(uplink_mbps=0.2, enforce=True))

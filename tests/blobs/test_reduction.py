@@ -89,7 +89,7 @@ class ReducerNode:
             cache_bytes=0,
             slot_count=256,
         )
-        self.reducer = Reducer(self._exchange, codec, network.tasks, lambda _: worker)
+        self.reducer = Reducer(self._exchange, codec, network.tasks, worker)
 
     async def _read_blob(self, digest):
         return self.blobs.get(digest)

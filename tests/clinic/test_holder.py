@@ -7,7 +7,7 @@ import pytest
 from peermoe.blobs.store import Pin
 from peermoe.clinic import holder as holder_module
 from peermoe.clinic.holder import Holder
-from peermoe.errors import InputError, RefusalError
+from peermoe.errors import InputError
 from peermoe.protocol.control import Declaration, Replicate
 from tests.blobs.test_store import create_entry, open_store
 
@@ -46,24 +46,12 @@ async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(mo
     assert placed[4:] == backlog[53:]
 
 
-async def test_merge_result_leaves_space_for_its_remainder(tmp_path):
-    context = mock.Mock()
-    context.layout.max_file_size = context.layout.expert.file_size = 800
-    context.codec.typical_size, context.codec.typical_sum_size = 20, 400
-    async with open_store(tmp_path, 1000) as context.store:
-        holder = Holder(context)
-        await holder.hold_blobs([create_entry(600, clinic="")], defers_remainder=True)
-        with pytest.raises(RefusalError, match="do not fit"):
-            await holder.hold_blobs([create_entry(100, 1, clinic="")], defers_remainder=True)
-        await holder.hold_blobs([create_entry(400, 2, clinic="")])
-
-
 @pytest.mark.parametrize(("is_inbound", "expected_count"), [(False, 4), (True, 1)])
 async def test_only_an_inbound_clinic_reserves_space_for_a_merge(tmp_path, is_inbound, expected_count):
     context = mock.Mock()
     context.layout.max_file_size = context.layout.expert.file_size = 500
     context.codec.typical_size = context.codec.typical_sum_size = 100
-    async with open_store(tmp_path, 950) as context.store:
+    async with open_store(tmp_path, 850) as context.store:
         holder = Holder(context, is_inbound)
         puts = (holder.hold_blobs([create_entry(100, index)]) for index in range(4))
         await asyncio.gather(*puts, return_exceptions=True)

@@ -6,7 +6,7 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.releases import create_release
 from peermoe.ledger import records
-from peermoe.ledger.remainders import DeferredRemainder, MergeInputs, RemainderIndex
+from peermoe.ledger.blobs import BlobTable, MergeInputs, Remainder
 from peermoe.protocol import control
 from tests.coordinator.test_machine import DECLARATION, PIN, Driver
 from tests.coordinator.test_repair_cost import advance_time, create_driver_with_releases, create_merged_driver
@@ -191,8 +191,6 @@ def test_merged_input_of_a_remainder_is_copied_although_its_author_is_being_revo
     state, expert = driver.view.state, DECLARATION.expert
     contribution_id, pending = state.lineages[expert].pending.popitem()
     inputs = MergeInputs(
-        version=1,
-        round=1,
         parent_digest="parent",
         contributions={contribution_id: pending},
         coefficients=[1.0],
@@ -200,7 +198,7 @@ def test_merged_input_of_a_remainder_is_copied_although_its_author_is_being_revo
         package_digest="package",
         remainder_digest="remainder",
     )
-    state.remainders[expert] = RemainderIndex(by_id={"1": DeferredRemainder(inputs)})
+    state.blob_tables[expert] = BlobTable({"1": Remainder(inputs)})
     for name in (pending.record.clinic, *pending.holders):
         driver.machine._exclude_clinic(name, False)
     assert all(map(driver.machine._departures.has_last_copy, pending.holders))

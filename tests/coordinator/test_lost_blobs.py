@@ -52,6 +52,9 @@ def test_outbound_clinic_that_serves_a_release_restores_its_cohorts_version(is_o
     assert driver.view.find_lost_releases() == (set() if is_own_cohort else {"v1"})
     assert ("expert 1, version 1" in get_alarm(driver)) != is_own_cohort
     assert store_requested_copies(driver) == ({"d"} if is_own_cohort else set())
+    advance_time(driver, 4)
+    # The third copy.
+    store_requested_copies(driver)
     advance_time(driver, 2)
     assert len(driver.view.list_under_replicated()) == (0 if is_own_cohort else 1)
 

@@ -1,4 +1,4 @@
-"""Roots, remainders and norm history in the coordinator's state machine."""
+"""Roots and norm history in the coordinator's state machine."""
 
 import pytest
 from msgspec.structs import replace
@@ -77,13 +77,6 @@ def test_three_equal_roots_need_no_replacement_for_one_that_fails(cohort):
         cohort.registry.forget_clinic(failed)
         cohort.tracker.advance_merges()
         assert len(cohort.take_messages()) == expected_count
-
-
-@pytest.mark.parametrize(("kinds", "expected"), [([True], False), ([True, False], True)])
-def test_only_a_merge_with_a_trainers_contribution_defers_its_remainder(cohort, kinds, expected):
-    for is_external in kinds:
-        cohort.save_contributions(1, is_external=is_external)
-    assert cohort.seal_lineage()[cohort.roots[0]].plan.defers_remainder == expected
 
 
 def test_an_author_that_must_replace_its_holders_is_probed(cohort):

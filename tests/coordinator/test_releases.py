@@ -59,7 +59,7 @@ def test_third_root_is_a_source_of_a_released_package_while_its_holders_are_abse
     driver.save_contribution()
     *roots, plan = driver.seal_lineage()
     result = MergeResult(*map(create_digest, "wsr"), package_digest=create_digest("package"), package_size=1)
-    reports = [Held(plan.create_pin(digest)) for digest in result.list_digests()]
+    reports = [Held(plan.create_pin(digest)) for digest in result.list_blobs()]
     for root in roots:
         driver.send_messages(root, *reports, Merged(compute_plan_hash(plan), result))
     releases.create_release(driver.machine._context, "v1", 0.0)

@@ -23,9 +23,9 @@ def test_repair_resumes_when_the_peer_links_return(monkeypatch, has_allowance):
         network.clinics[holders[0]].stop_process()
         network.clinics[holders[0]].start_process({})
         network.advance_time(279)
-        assert find_release_holders(network) == {holders[1]}
+        assert find_release_holders(network) == set(holders[1:])
         network.advance_time(40 if has_allowance else 100)
-        assert len(find_release_holders(network)) == 2
+        assert len(find_release_holders(network)) == 3
 
 
 def test_failing_repairs_are_only_probed_once_the_allowance_is_used(monkeypatch):

@@ -31,10 +31,9 @@ def _list_retained(schedule):
 
 
 def _list_digests(schedule, version):
-    """Return the blobs that a merge on `version` and its deferred remainders need."""
-    remainders = schedule.oracle.list_deferred_remainders(version)
+    """Return the blobs that a merge on `version` needs."""
     digests = [get_blob_digest(version), version.remainder_digest]
-    return [*filter(None, digests), *(digest for remainder in remainders for digest in remainder.digests)]
+    return [*filter(None, digests), *schedule.oracle.list_deferred_remainders(version)]
 
 
 class ReleaseModel:

@@ -113,34 +113,17 @@ def _skip_unchanged_rollback(original, outbox, record):
     return original(outbox, record)
 
 
-def _ignore_releases(original, holdings, expert):
-    with mock.patch.object(holdings._state.releases, "versions", {}):
-        return original(holdings, expert)
+def _ignore_releases(original, state, expert):
+    with mock.patch.object(state.releases, "versions", {}):
+        return original(state, expert)
 
 
-def _count_lead_twice(original, index, record, parent, merged, round_number):
-    remainder_ids = original(index, record, parent, merged, round_number)
-    if inputs := index.find_inputs(record.version):
-        inputs.added_digests += [index.by_id[key].lead_digest for key in record.added_remainder_ids]
-    return remainder_ids
-
-
-def _keep_added_remainders(original, index, record, parent, merged, round_number):
-    return *record.added_remainder_ids, *original(index, record, parent, merged, round_number)
-
-
-def _release_merged_pins(original, holdings, pin):
-    with mock.patch.object(holdings._state, "remainders", {} if pin.clinic else holdings._state.remainders):
-        return original(holdings, pin)
-
-
-def _forget_remainder_ids(original, outbox, record):
+def _forget_remainder(original, outbox, record):
     is_rollback = isinstance(record, VersionRolledBack)
-    return original(outbox, replace(record, remainder_ids=()) if is_rollback else record)
+    return original(outbox, replace(record, remainder_digest=None) if is_rollback else record)
 
 
 _WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
-_APPLY_MERGE = "peermoe.ledger.remainders.RemainderIndex.apply_merge"
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
@@ -222,13 +205,13 @@ MUTATIONS = {
     ),
     "only-heads-repaired": Mutation(
         "system",
-        f"{_CORE}.replicas.ReplicaIndex._list_held_versions",
-        lambda original, *arguments: original(*arguments)[:1],
+        f"{_CORE}.replicas.list_live_blobs",
+        lambda original, *arguments: [b for b in original(*arguments) if b.is_merge_input or b.is_released],
         ("read_replica_count", "lose_disk", "control_releases"),
     ),
     "release-not-pinned": Mutation(
         "system",
-        f"{_CORE}.holdings.Holdings._list_retained_digests",
+        "peermoe.ledger.state.LedgerState.list_held_versions",
         _ignore_releases,
         ("control_releases", "read_replica_count"),
     ),
@@ -246,21 +229,16 @@ MUTATIONS = {
         "peermoe.clinic.merge_root.compute_version",
         lambda original, *arguments: original(*arguments[:5], [], *arguments[6:]),
     ),
-    "no-added-remainders": Mutation(
+    "remainder-added-twice": Mutation(
         "system",
-        "peermoe.clinic.merge_root.compute_deferred_remainder",
-        lambda original, *arguments: original(*arguments[:4], [], *arguments[5:]),
+        "peermoe.clinic.merge_root.compute_version",
+        lambda original, *arguments: original(*arguments[:5], 2 * arguments[5], *arguments[6:]),
         variant="lowrank",
-    ),
-    "lead-counted-twice": Mutation("system", _APPLY_MERGE, _count_lead_twice, variant="lowrank"),
-    "remainder-added-twice": Mutation("system", _APPLY_MERGE, _keep_added_remainders, variant="lowrank"),
-    "inputs-released-early": Mutation(
-        "system", f"{_CORE}.holdings.Holdings._is_obsolete", _release_merged_pins, variant="lowrank"
     ),
     "rollback-forgets-remainders": Mutation(
         "system",
         f"{_CORE}.outbox.Outbox.append_record",
-        _forget_remainder_ids,
+        _forget_remainder,
         ("roll_back_model",),
         "lowrank",
     ),

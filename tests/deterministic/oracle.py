@@ -5,7 +5,6 @@ It keeps its own model of the ledger, and uses none of LedgerState's rules.
 
 import math
 from collections import Counter
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -29,7 +28,7 @@ def compute_merge_error(codec, blobs, parent_digests, child_digests, terms):
     """Return parent + sum of coefficient x contribution - child.
 
     A version is the digests of its weights and of remainders, and stands for their sum. `terms` are (digest,
-    coefficient). If each contribution has arrived exactly once, the result is the deferred remainder.
+    coefficient). If each contribution has arrived exactly once, the result is zero.
     """
 
     def decode_version(digest, *remainder_digests):
@@ -44,15 +43,6 @@ def get_blob_digest(version):
     return version.package_digest or version.digest
 
 
-@dataclass
-class Remainder:
-    """A deferred one. Until it is saved, `digests` are its inputs, and `expected` is its value."""
-
-    digests: list
-    expected: np.ndarray | None = None
-    round: int = 0
-
-
 class Oracle:
     def __init__(self, genesis, nodes, blobs):
         """`nodes` maps a clinic's name to its Node; `blobs` maps a digest to every blob that has existed."""
@@ -62,7 +52,8 @@ class Oracle:
         self.revoked = set()
         # lineage -> the records of its versions after version 0, oldest first
         self.chains = {expert: [] for expert in genesis.initial_digests}
-        self.head_holders = {}
+        # (expert, digest of a version's blob) -> holder -> the sequence that named it
+        self.blob_holders = {}
         self.assignments = {}
         self.round = 0
         self._genesis, self._nodes, self._blobs = genesis, nodes, blobs
@@ -70,7 +61,7 @@ class Oracle:
         self._dense_size = get_encoding(genesis.encoding).get_size(self._codec.layout.element_count)
         # (expert, version) -> the digest of what its ancestry has merged, but its weights do not contain yet
         self._remainder_digests = {}
-        # (expert, version) -> id -> the deferred remainders that it lacks
+        # (expert, version) -> id -> the digest of an earlier rounding error that it lacks
         self._deferred = {}
         digests = genesis.initial_digests
         self._packages = PackageCodec(
@@ -100,11 +91,6 @@ class Oracle:
     def list_deferred_remainders(self, version):
         return list(self._deferred[version.expert, version.version].values())
 
-    def list_unsaved_remainders(self, max_round):
-        heads = (chain[-1] for chain in self.chains.values() if chain)
-        remainders = (item for head in heads for item in self.list_deferred_remainders(head))
-        return [item for item in remainders if item.expected is not None and item.round <= max_round]
-
     def list_missing_copies(self):
         """Return (clinic, subject, the sequence that named the holder) for each copy that does not exist."""
         missing = [
@@ -113,19 +99,21 @@ class Oracle:
             for name, sequence in holders.items()
             if get_pin(saved) not in self._nodes[name].pins
         ]
-        for lineage, holders in self.head_holders.items():
-            digests = set(
-                filter(None, (get_blob_digest(self.chains[lineage][-1]), self.get_head(lineage)[2]))
-            )
-            missing += [
-                (name, f"the head of lineage {lineage}", sequence)
-                for name, sequence in holders.items()
-                if not digests <= {pin.digest for pin in self._nodes[name].pins}
-            ]
-        return missing
+        return missing + [
+            (name, f"blob {digest} of a head", sequence)
+            for digest, holders in self._list_head_blobs()
+            for name, sequence in holders.items()
+            if not any(pin.digest == digest for pin in self._nodes[name].pins)
+        ]
+
+    def _list_head_blobs(self):
+        heads = [chain[-1] for chain in self.chains.values() if chain]
+        digests = [(head.expert, get_blob_digest(head)) for head in heads]
+        digests += [(head.expert, self._remainder_digests[head.expert, head.version]) for head in heads]
+        return [(digest, self.blob_holders[expert, digest]) for expert, digest in digests if digest]
 
     def is_fully_replicated(self):
-        holders = [*self.head_holders.values(), *(holders for _, holders in self.pending.values())]
+        holders = [holders for _, holders in (*self._list_head_blobs(), *self.pending.values())]
         return not self.list_missing_copies() and all(map(self.revoked.isdisjoint, holders))
 
     def check_holdings(self):
@@ -192,20 +180,14 @@ class Oracle:
                 self._check_save(record)
             case records.VersionCommitted() | records.VersionRolledBack():
                 self._check_version(record)
-            case records.RemainderSaved():
-                self._check_remainder(record)
             case records.RemainderLost():
                 raise AssertionError(f"P1: one failure lost a remainder in {record}")
-            case records.HoldersChanged() if record.contribution_id in self._saved_ids - self.pending.keys():
-                assert len(set(record.holders) - {record.contribution_id.split(":")[0]}) == 2
             case records.HoldersChanged() if record.contribution_id:
                 saved, _ = self.pending[record.contribution_id]
                 assert len(set(record.holders) - {saved.clinic}) == 2, f"P1: bad holders in {record}"
                 self.pending[record.contribution_id] = saved, self._record_holders(record)
             case records.HoldersChanged():
-                assert not record.remainder_lost, f"P1: one failure lost a remainder in {record}"
-                if record.version and record.version == self.get_head(record.lineage)[0]:
-                    self.head_holders[record.lineage] = self._record_holders(record)
+                self.blob_holders[record.expert, record.blob_digest] = self._record_holders(record)
             case records.LineageSplit():
                 self.chains[record.lineage] = list(self.chains[record.source])
                 self._digests.setdefault((record.lineage, 0), self._digests[record.expert, 0])
@@ -214,7 +196,7 @@ class Oracle:
                 self._move_sequences |= {(name, record.expert): len(self.records) for name in record.clinics}
             case records.LineageClosed():
                 assert all(saved.lineage != record.lineage for saved, _ in self.pending.values())
-                del self.chains[record.lineage], self.head_holders[record.lineage]
+                del self.chains[record.lineage]
             case records.NodeRevoked():
                 self.revoked.add(record.name)
                 self._retired_ids.update(record.retired_contributions)
@@ -292,7 +274,9 @@ class Oracle:
         self._remainder_digests[record.expert, record.version] = remainder_digest
         self._deferred[record.expert, record.version] = deferred
         self.chains[record.lineage].append(record)
-        self.head_holders[record.lineage] = self._record_holders(record)
+        self.blob_holders[record.expert, get_blob_digest(record)] = self._record_holders(record)
+        if getattr(record, "contributions", ()) and remainder_digest:
+            self.blob_holders[record.expert, remainder_digest] = self._record_holders(record)
 
     def _retire_contribution(self, identity):
         assert identity in self.pending, f"P2: the retired {identity} is not unmerged here"
@@ -308,30 +292,16 @@ class Oracle:
             self.counts["factored_contributions"] += len(self._blobs[saved.digest]) < self._dense_size / 2
         added = []
         for remainder_id in record.added_remainder_ids:
-            remainder = deferred.pop(remainder_id, None)
-            assert remainder and remainder.expected is None, f"P2: {record} may not add {remainder_id}"
-            added += remainder.digests
+            assert remainder_id in deferred, f"P2: {record} may not add {remainder_id}"
+            added.append(deferred.pop(remainder_id))
         if record.defers_parent_remainder:
-            deferred[f"{record.version}-parent"] = Remainder([parent_remainder])
+            deferred[f"{record.version}-parent"] = parent_remainder
         elif parent_remainder:
             added.append(parent_remainder)
         child_digests = record.digest, record.remainder_digest
         error = compute_merge_error(self._codec, self._blobs, (parent_digest, *added), child_digests, terms)
-        if record.defers_remainder:
-            parents = map(get_blob_digest, self.chains[record.lineage][-1:])
-            inputs = [*parents, *added, *dict(terms), get_blob_digest(record), record.remainder_digest]
-            deferred[str(record.version)] = Remainder(inputs, error, record.round)
-        else:
-            peak = np.abs(error).max()
-            assert peak < _WEIGHT_TOLERANCE, f"P4: {record} is {peak} from its parent plus its contributions"
+        peak = np.abs(error).max()
+        assert peak < _WEIGHT_TOLERANCE, f"P4: {record} is {peak} from its parent plus its contributions"
         self.counts["added_remainders"] += len(record.added_remainder_ids)
         self.counts["merged_contributions"] += len(terms)
         self.counts["factored_steps"] += 0 < record.step_size < self._dense_size / 2
-
-    def _check_remainder(self, record):
-        remainder = self._deferred[record.expert, record.version][str(record.version)]
-        assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
-        remainder.digests = [record.lead_digest, record.tail_digest]
-        value = sum(self._codec.decode_sum(self._blobs[digest]) for digest in remainder.digests)
-        error, remainder.expected = np.abs(value - remainder.expected).max(), None
-        assert error < _WEIGHT_TOLERANCE, f"P2: {record} is {error} from what its merge has left out"

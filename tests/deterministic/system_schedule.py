@@ -358,8 +358,6 @@ class SystemSchedule:
             return f"round {self.oracle.round + 1} does not close"
         if self.oracle.pending:
             return f"{list(self.oracle.pending)} are not merged"
-        if self.oracle.list_unsaved_remainders(min_round):
-            return "a deferred remainder is not saved"
         if not durability.is_fully_replicated(self):
             return "a version lacks two holders"
         for node in members:

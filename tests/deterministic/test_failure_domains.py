@@ -54,7 +54,7 @@ def wait_for_repair(network):
 def test_holders_span_domains_before_and_after_the_loss_of_one(size, seed):
     def check_holders():
         """Runs between any two events of a round."""
-        for _, subject in get_view(network)._replicas._iterate_subjects():
+        for subject in get_view(network)._replicas.iterate_blobs():
             assert len({domains[name] for name in subject.holders}) > 1, subject
 
     def destroy_domain():

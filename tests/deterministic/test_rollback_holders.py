@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
@@ -14,7 +15,7 @@ from tests.deterministic.hourly_network import open_network
 
 @contextlib.contextmanager
 def open_released_network():
-    """Yield the network, and the two clinics that have the only copies of a version of the release."""
+    """Yield the network, and the three clinics that have the only copies of a version of the release."""
     with open_network(0, 10, 4, links=[Link(100, 100, True)] * 10) as network:
         node, context = find_active(network), network.get_context()
         node.process.run_function(node.service.get_core().send_event, ReleaseRequested("reviewed"))
@@ -23,7 +24,7 @@ def open_released_network():
             network.run_round()
         network.advance_time(70)
         holders = sorted(context.holdings.find_digest_holders(0, digest))
-        assert len(holders) == 2
+        assert len(holders) == 3
         yield network, holders
 
 
@@ -56,7 +57,7 @@ def list_restoring_clinics(network, excluded):
 
 
 @pytest.mark.parametrize("is_paused", [False, True], ids=["isolated", "paused"])
-def test_a_rollback_is_refused_while_both_holders_are_unreachable(is_paused):
+def test_a_rollback_is_refused_while_all_holders_are_unreachable(is_paused):
     with open_released_network() as (network, holders):
         if is_paused:
             network.pause_clinics(holders, 1000)
@@ -67,11 +68,11 @@ def test_a_rollback_is_refused_while_both_holders_are_unreachable(is_paused):
 
 
 @pytest.mark.parametrize("are_linked", [False, True])
-def test_a_rollback_is_refused_if_both_holders_were_cut_off_since_the_last_round(are_linked):
+def test_a_rollback_is_refused_if_all_holders_were_cut_off_since_the_last_round(are_linked):
     with open_released_network() as (network, holders):
         block_peer_links(network, holders)
-        for link in (holders, holders[::-1]) if are_linked else ():
-            del network.world.blocked_until[tuple(link)]
+        for link in itertools.permutations(holders, 2) if are_linked else ():
+            del network.world.blocked_until[link]
         assert request_rollback(network) == "peers_unreachable"
         assert list_restoring_clinics(network, holders) == []
 
@@ -87,13 +88,13 @@ def test_a_rollback_replaces_one_isolated_holder():
     with open_released_network() as (network, holders):
         isolate_clinics(network, holders[:1])
         assert request_rollback(network) is None
-        assert holders[0] not in network.get_context().state.get_head(0).holders
+        assert holders[0] not in network.get_context().state.get_head(0).holders[:2]
         assert list_restoring_clinics(network, holders[:1]) == []
 
 
 def test_the_copy_that_replaces_an_isolated_holder_is_kept_for_the_next_attempt():
     with open_released_network() as (network, holders):
-        isolate_clinics(network, holders[:1])
+        isolate_clinics(network, holders[:2])
         node = find_active(network)
         send_event = node.service.get_core().send_event
         assert node.process.run_function(send_event, RollbackRequested("reviewed")) == []

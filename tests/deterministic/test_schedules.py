@@ -69,8 +69,8 @@ def test_backlog_of_declarations_drains_within_the_allowance(seed):
 
 
 def test_low_rank_schedules_detect_a_dropped_remainder_and_a_double_merge():
-    results = run_schedules("--system 20 --variants lowrank --mutations no-added-remainders double-merge")
-    for result, message in zip(results, ("its merge has left out", "is not unmerged here"), strict=True):
+    results = run_schedules("--system 20 --variants lowrank --mutations no-step-remainder double-merge")
+    for result, message in zip(results, ("from its parent plus", "is not unmerged here"), strict=True):
         (failure,) = result["failures"].values()
         assert message in failure
 

@@ -43,7 +43,7 @@ def wait_for_holders(cluster, get_holders, digest):
 def _check_ledger(cluster, expert, versions):
     assert replay_records(cluster.list_records()).report.violations == []
     assert {version["lineage"] for version in versions[1:]} <= {expert}
-    assert not cluster.list_records("holders_changed", expert=expert, remainder_lost=True)
+    assert not cluster.list_records("remainder_lost", expert=expert)
     saved = cluster.list_records("contribution_saved", expert=expert)
     assert saved, f"no contribution to expert {expert} was saved"
     saved_counts = Counter(record["contribution_id"] for record in saved)

@@ -112,6 +112,7 @@ def test_upgrade_keeps_a_shared_remainder_only_for_the_expert_and_holders_of_its
     for name in ("zeros", "head"):
         state.apply_record(build_save(state))
         state.apply_record(build_commit(state, remainder_digest=name))
+    state.apply_record(build_commit(state, 1))
     head = state.get_head(lineage)
     head.remainder_digest, head.holders = "zeros", holders
     state.apply_record(records.EpochStarted(epoch=1, protocol_version=3))

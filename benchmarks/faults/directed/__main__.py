@@ -20,7 +20,6 @@ from benchmarks.faults.directed import (  # noqa: F401
     failover,
     merges,
     operations,
-    remainders,
     serving,
     traffic,
 )

@@ -9,10 +9,10 @@ import msgspec
 
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
-from peermoe.clinic import merge_root
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.latest import LatestChannel
+from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.sessions import Sessions
 from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.state import LedgerState
@@ -61,29 +61,17 @@ def inject_lost_contribution() -> None:
     wrap_method(UpdateCodec, "add_contributions", skip_terms)
 
 
-def inject_scaled_remainder(part_index: int, factor: float) -> None:
-    """All roots multiply the lead (0) or the tail (1) of one deferred remainder, that of version 3."""
-
-    def compute_scaled(self: Any, original: Any, plan: Any, *arguments: Any) -> Any:
-        result, blobs = original(self, plan, *arguments)
-        if plan.version == 3:
-            codec = self._context.codec
-            codec.add_sum(total := codec.create_sum(), blobs[part_index].data, factor)
-            blobs[part_index] = merge_root._create_transfer(codec.encode_sum(total))
-        return type(result)(blobs[0].digest, blobs[0].size, blobs[1].digest, blobs[1].size), blobs
-
-    wrap_method(merge_root.MergeRoot, "_compute_remainder", compute_scaled)
-
-
 def inject_dropped_remainders(is_rollback: bool) -> None:
-    """The ledger's state lists no deferred remainder for a rollback's version, or a split's."""
+    """The record of a rollback's version, or of a split's, lacks its source's rounding error."""
 
-    def append_version(self: Any, original: Any, record: Any, merge_count: int, remainder_ids: Any) -> Any:
-        is_split = record.lineage != record.expert and not getattr(record, "contributions", True)
+    def append_record(self: Any, original: Any, record: Any) -> Any:
+        is_split = not getattr(record, "contributions", True) and record.lineage != record.expert
         is_dropped = isinstance(record, VersionRolledBack) if is_rollback else is_split
-        return original(self, record, merge_count, () if is_dropped else remainder_ids)
+        return original(
+            self, msgspec.structs.replace(record, remainder_digest=None) if is_dropped else record
+        )
 
-    wrap_method(LedgerState, "_append_version", append_version)
+    wrap_method(Outbox, "append_record", append_record)
 
 
 def inject_old_disk() -> None:
@@ -133,9 +121,6 @@ INJECTORS = {
     "one-holder": inject_one_holder,
     "double-merge": inject_double_merge,
     "lost-contribution": inject_lost_contribution,
-    "dropped-lead": partial(inject_scaled_remainder, 0, 0.0),
-    "dropped-tail": partial(inject_scaled_remainder, 1, 0.0),
-    "doubled-tail": partial(inject_scaled_remainder, 1, 2.0),
     "split-drops-remainder": partial(inject_dropped_remainders, is_rollback=False),
     "rollback-drops-remainder": partial(inject_dropped_remainders, is_rollback=True),
     "old-disk": inject_old_disk,

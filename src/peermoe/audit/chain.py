@@ -22,9 +22,8 @@ def _list_differing_fields(stored: Any, snapshot: msgspec.Struct, replayed: msgs
     """`stored` is the untyped form of `snapshot`. A release that predates a field did not store it."""
     return [
         field
-        for field in snapshot.__struct_fields__
-        if field in stored
-        and not _is_equal(stored[field], getattr(snapshot, field), getattr(replayed, field))
+        for field, name in zip(snapshot.__struct_fields__, snapshot.__struct_encode_fields__, strict=True)
+        if name in stored and not _is_equal(stored[name], getattr(snapshot, field), getattr(replayed, field))
     ]
 
 

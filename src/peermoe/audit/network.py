@@ -9,10 +9,10 @@ import msgspec
 
 from peermoe.audit.chain import ChainVerifier, ChainViolationError
 from peermoe.ledger.batch import Batch
+from peermoe.ledger.live_blobs import LiveBlob, list_live_blobs
 from peermoe.ledger.losses import describe_loss
 from peermoe.ledger.records import NetworkCreated, format_expert
-from peermoe.ledger.releases import ReleasedVersion
-from peermoe.ledger.state import LedgerState, Version
+from peermoe.ledger.state import LedgerState
 
 _CONCURRENT_REQUEST_COUNT: Final = 64
 _RECHECK_INTERVAL_S: Final = 0.5
@@ -46,30 +46,18 @@ class AuditReport(msgspec.Struct, kw_only=True):
 
 def iterate_holdings(state: LedgerState) -> Iterator[Holding]:
     """Yield what the ledger obliges peers to hold: unmerged contributions, versions and remainders."""
-    for expert, remainders in state.remainders.items():
-        subject = f"a deferred remainder of expert {expert}"
-        for blob in remainders.blobs.values():
-            yield from (Holding(holder, blob.digest, subject) for holder in blob.holders)
-        for inputs in remainders.list_inputs():
-            for pending in inputs.contributions.values():
-                yield from (Holding(holder, pending.record.digest, subject) for holder in pending.holders)
-    for lineage, chain in state.lineages.items():
-        for contribution_id, pending in chain.pending.items():
-            for holder in pending.holders:
-                yield Holding(holder, pending.record.digest, f"contribution {contribution_id}")
-        for version in state.list_retained_versions(lineage):
-            yield from _iterate_version_holdings(chain.expert, version)
-    for expert, versions in state.releases.versions.items():
-        for released in versions.values():
-            yield from _iterate_version_holdings(expert, released)
+    for expert in state.versions:
+        for blob in list_live_blobs(state, expert):
+            yield from (Holding(holder, blob.digest, _describe_blob(blob)) for holder in blob.holders)
 
 
-def _iterate_version_holdings(expert: int, version: Version | ReleasedVersion) -> Iterator[Holding]:
-    subject = f"version {version.number} of expert {format_expert(expert)}"
-    for holder in version.holders:
-        yield Holding(holder, version.digest, subject)
-        if version.remainder_digest:
-            yield Holding(holder, version.remainder_digest, f"the rounding error of {subject}")
+def _describe_blob(blob: LiveBlob) -> str:
+    if blob.contribution:
+        return f"contribution {blob.key}"
+    if blob.version is None:
+        return f"a remainder of expert {blob.expert}"
+    subject = f"version {blob.version.number} of expert {format_expert(blob.expert)}"
+    return subject if blob.is_package else f"the rounding error of {subject}"
 
 
 def audit_network(

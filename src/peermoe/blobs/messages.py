@@ -9,7 +9,7 @@ from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.transport.endpoint import Peer
-from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY, NON_URGENT_PRIORITY
+from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 PriorityValue = Annotated[int, msgspec.Meta(ge=1, le=255)]
@@ -22,7 +22,6 @@ class Priority(enum.IntEnum):
     FOREGROUND = 2
     UPLOAD = 10
     SHARED_UPDATE = 100
-    REMAINDER = NON_URGENT_PRIORITY
     REPAIR = BACKGROUND_PRIORITY
     BACKLOG = 180
     REFRESH = DEFERRABLE_PRIORITY

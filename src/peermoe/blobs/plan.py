@@ -14,9 +14,6 @@ from peermoe.masking.primitives import PublicKey
 from peermoe.masking.shares import SeedSet
 from peermoe.transport.endpoint import Peer
 
-# The `lineage` of the pins of a deferred remainder, which several lineages can lack.
-REMAINDER_LINEAGE = -3
-
 ROOT_COUNT = 3
 # Up to this size, a third copy of a contribution costs less than a retry or a root's download.
 MAX_SMALL_CONTRIBUTION_BYTES = 256 << 10
@@ -60,8 +57,6 @@ class SumNode(msgspec.Struct, frozen=True, array_like=True):
     children: tuple["SumNode", ...] = ()
     # Who is asked, in order. The requester computes the node itself if none answers.
     reducers: tuple[Peer, ...] = ()
-    # False if the sum only chooses a step, so that its matrices may travel as their strongest directions.
-    is_exact: bool = True
     batch: Batch | None = None
 
     def list_terms(self) -> list[Term]:
@@ -74,18 +69,14 @@ class BlobSource(msgspec.Struct, frozen=True, array_like=True):
     holders: tuple[Peer, ...]
 
 
-class _Plan(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class MergePlan(msgspec.Struct, frozen=True, array_like=True):
     expert: int
     parent: BlobSource
     # Sums that are added to those of `root`.
     remainders: tuple[BlobSource, ...]
     root: SumNode
-
-
-class MergePlan(_Plan, frozen=True):
     lineage: int
     parent_version: int
-    defers_remainder: bool
 
     def list_sources(self) -> list[BlobSource]:
         return [self.parent, *self.remainders]
@@ -94,24 +85,7 @@ class MergePlan(_Plan, frozen=True):
         return Pin(self.expert, self.parent_version, digest, lineage=self.lineage)
 
 
-class RemainderPlan(_Plan, frozen=True):
-    """Computes what the committed `version`, with its `package` and rounding `remainder`, has left out."""
-
-    version: int
-    package: BlobSource
-    remainder: BlobSource
-
-    def list_sources(self) -> list[BlobSource]:
-        return [self.parent, *self.remainders, self.package, self.remainder]
-
-    def create_pin(self, digest: str) -> Pin:
-        return Pin(self.expert, self.version, digest, lineage=REMAINDER_LINEAGE)
-
-
-Plan = MergePlan | RemainderPlan
-
-
-def compute_plan_hash(plan: Plan | SumNode) -> bytes:
+def compute_plan_hash(plan: MergePlan | SumNode) -> bytes:
     return blake3(msgspec.msgpack.encode(plan)).digest(16)
 
 
@@ -134,7 +108,6 @@ def build_reduction(
     roots: Collection[str],
     fan_in: int,
     sum_size: int,
-    is_exact: bool = True,
     batches: Sequence[SumNode] = (),
 ) -> SumNode:
     """Sum each contribution on a peer that already holds it.
@@ -166,12 +139,12 @@ def build_reduction(
         else:
             del counts[reducer]
             others = sorted(counts, key=lambda peer: (counts[peer], ranks[peer]))
-            nodes.append(SumNode(tuple(held), (), (reducer, *others[-1:]), is_exact))
+            nodes.append(SumNode(tuple(held), (), (reducer, *others[-1:])))
     while len(nodes) > fan_in:
         parent_count = math.ceil(len(nodes) / fan_in)
         siblings = [nodes[index::parent_count] for index in range(parent_count)]
         # A parent runs where its first child does, which saves that child's transfer.
-        nodes = [SumNode((), tuple(children), children[0].reducers, is_exact) for children in siblings]
+        nodes = [SumNode((), tuple(children), children[0].reducers) for children in siblings]
     return SumNode(tuple(direct_terms), tuple(nodes))
 
 

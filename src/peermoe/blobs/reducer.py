@@ -63,10 +63,9 @@ class Reducer:
         exchange: BlobExchange,
         codec: UpdateCodec,
         tasks: TaskOwner,
-        get_worker: Callable[[int], Worker],
+        worker: Worker,
     ) -> None:
-        """`get_worker` returns the threads that compute at a `Priority`."""
-        self.get_worker = get_worker
+        self.worker = worker
         self._exchange = exchange
         self._codec = codec
         self._tasks = tasks
@@ -106,7 +105,7 @@ class Reducer:
             await self._add_batches(total, _split_batches(node.terms), priority)
             while sums:
                 result = await sums.popleft()
-                await self._run_pass(priority, 1, self._codec.add_sum, total, result.transfer.data)
+                await self._run_pass(1, self._codec.add_sum, total, result.transfer.data)
                 contribution_ids.extend(result.contribution_ids)
             return Sum(total, contribution_ids)
         finally:
@@ -124,17 +123,13 @@ class Reducer:
                 blobs = [(await reads.popleft(), term.coefficient) for term in batch]
                 codec = self._codec
                 add_terms = codec.add_without_buffers if batch[0].omits_buffers else codec.add_contributions
-                await self._run_pass(priority, len(blobs), add_terms, total, blobs)
+                await self._run_pass(len(blobs), add_terms, total, blobs)
         finally:
             discard_futures(reads)
 
-    async def _run_pass(
-        self, priority: int, pass_count: int, function: Callable[..., T], *arguments: object
-    ) -> T:
+    async def _run_pass(self, pass_count: int, function: Callable[..., T], *arguments: object) -> T:
         try:
-            return await self.get_worker(priority).run_sized(
-                pass_count * self._vector_bytes, function, *arguments
-            )
+            return await self.worker.run_sized(pass_count * self._vector_bytes, function, *arguments)
         except ValueError as error:
             raise RefusalError("bad_partial_sum", str(error)) from error
 
@@ -156,9 +151,7 @@ class Reducer:
         return result or await self._encode_node(node, priority)
 
     async def _request_from_reducers(self, node: SumNode, priority: int) -> _EncodedSum | None:
-        codec = self._codec
-        sum_size = codec.typical_sum_size if node.is_exact else codec.typical_approximate_sum_size
-        is_redundant = sum_size <= _MAX_REDUNDANT_SUM_BYTES and priority == Priority.MERGE
+        is_redundant = self._codec.typical_sum_size <= _MAX_REDUNDANT_SUM_BYTES
         for peers in [node.reducers] if is_redundant else zip(node.reducers):
             requests = [
                 self._tasks.start_task(self._request_partial_sum(peer, node, priority)) for peer in peers
@@ -208,14 +201,12 @@ class Reducer:
 
     async def _compute_encoded_sum(self, node: SumNode, priority: int) -> _EncodedSum:
         def encode_sum(total: UpdateSum) -> Transfer:
-            blob = self._codec.encode_sum(total, node.is_exact)
+            blob = self._codec.encode_sum(total)
             return create_transfer(blob, priority)
 
-        async with (
-            self._leaf_slots if node.is_exact and self._is_local_leaf(node) else contextlib.nullcontext()
-        ):
+        async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
             total, contribution_ids = await self.sum_node(node, priority)
-            return _EncodedSum(await self._run_pass(priority, 1, encode_sum, total), contribution_ids)
+            return _EncodedSum(await self._run_pass(1, encode_sum, total), contribution_ids)
 
     def _is_local_leaf(self, node: SumNode) -> bool:
         """Whether this node holds all inputs of `node`, so that a paused peer cannot block its slot."""

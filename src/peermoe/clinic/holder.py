@@ -47,11 +47,8 @@ class Holder:
         self._access_keys: dict[Pin, bytes] = {}
         context.exchange.is_restricted = self._is_restricted
         codec = context.codec
-        # Only its saved remainder releases a merge's inputs, and only a merge releases a contribution.
-        self._remainder_bytes = codec.typical_sum_size if codec.has_matrices else 0
-        # The weights, a step, its rounding error and that remainder.
+        # The weights, a step and its rounding error. Only a merge releases a contribution.
         self._merge_bytes = context.layout.expert.file_size + codec.typical_size + codec.typical_sum_size
-        self._merge_bytes += self._remainder_bytes
         if not is_inbound:
             # An outbound-only clinic is never a root.
             self._merge_bytes = 0
@@ -97,11 +94,8 @@ class Holder:
         )
         return {pin.digest for pin in pins} | {label for label in labels if isinstance(label, str)}
 
-    async def hold_blobs(self, entries: list[Entry], defers_remainder: bool = False) -> None:
-        """With `defers_remainder`, `entries` are the result of a merge whose remainder needs space too."""
-        reserved_bytes = self._remainder_bytes if defers_remainder else 0
-        if any(entry.pin.clinic for entry in entries):
-            reserved_bytes = self._merge_bytes
+    async def hold_blobs(self, entries: list[Entry]) -> None:
+        reserved_bytes = self._merge_bytes if any(entry.pin.clinic for entry in entries) else 0
         try:
             await self._context.store.put_blobs(list(map(_label_package, entries)), reserved_bytes)
         except RefusalError as error:

@@ -2,26 +2,22 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from typing import TypeVar
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.download import Transfer, create_transfer, list_sources
-from peermoe.blobs.merge import compute_deferred_remainder, compute_version
+from peermoe.blobs.merge import compute_version
 from peermoe.blobs.messages import Priority, Sources
-from peermoe.blobs.plan import MergePlan, Plan, RemainderPlan, compute_plan_hash
+from peermoe.blobs.plan import MergePlan, compute_plan_hash
 from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
 from peermoe.blobs.store import Entry
 from peermoe.blobs.update_codec import UpdateSum
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
 from peermoe.errors import RefusalError
-from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult, PlanResult, RemainderResult
+from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult
 from peermoe.runtime.crash_points import reach_crash_point
 
 logger = logging.getLogger(__name__)
-
-P = TypeVar("P", MergePlan, RemainderPlan)
 
 # A merge needs about 40 times a contribution's size. With two at once, one computes while the other waits.
 _MAX_CONCURRENT_CONTRIBUTION_BYTES, _MIN_SLOT_COUNT = 1 << 20, 2
@@ -35,28 +31,21 @@ class MergeRoot:
         self._merge_slots = asyncio.Semaphore(
             max(_MIN_SLOT_COUNT, _MAX_CONCURRENT_CONTRIBUTION_BYTES // context.codec.typical_size)
         )
-        # A deferred remainder needs several dense copies of the expert, and no round waits for it.
-        self._remainder_slots = asyncio.Semaphore(1)
         self._plan_hashes: set[bytes] = set()
         # lineage -> the hash of its newest merge plan
         self._newest_hashes: dict[int, bytes] = {}
 
-    async def run_plan(self, plan: Plan) -> None:
+    async def run_plan(self, plan: MergePlan) -> None:
         link, plan_hash = self._context.link, compute_plan_hash(plan)
-        if isinstance(plan, MergePlan):
-            self._newest_hashes[plan.lineage] = plan_hash
+        self._newest_hashes[plan.lineage] = plan_hash
         if plan_hash in self._plan_hashes:
             return
         self._plan_hashes.add(plan_hash)
         try:
-            if isinstance(plan, MergePlan):
-                async with self._merge_slots:
-                    if self._newest_hashes[plan.lineage] != plan_hash:
-                        raise RefusalError("superseded", "a later plan has arrived")
-                    result = await self._execute_plan(plan, Priority.MERGE, self._compute_version)
-            else:
-                async with self._remainder_slots:
-                    result = await self._execute_plan(plan, Priority.REMAINDER, self._compute_remainder)
+            async with self._merge_slots:
+                if self._newest_hashes[plan.lineage] != plan_hash:
+                    raise RefusalError("superseded", "a later plan has arrived")
+                result = await self._execute_plan(plan)
         except RefusalError as error:
             unavailable = str(error)[:500] if error.code == UNAVAILABLE_CODE else None
             link.send_message(MergeFailed(plan_hash, f"{error.code}: {error}"[:500], unavailable))
@@ -66,12 +55,7 @@ class MergeRoot:
         finally:
             self._plan_hashes.remove(plan_hash)
 
-    async def _execute_plan(
-        self,
-        plan: P,
-        priority: int,
-        compute_result: Callable[[P, UpdateSum, list[memoryview]], tuple[PlanResult, list[Transfer]]],
-    ) -> PlanResult:
+    async def _execute_plan(self, plan: MergePlan) -> MergeResult:
         context, get_time = self._context, asyncio.get_running_loop().time
         started_at = get_time()
         transfers = [
@@ -79,31 +63,31 @@ class MergeRoot:
                 source.digest,
                 source.size,
                 list_sources(Sources(holders=source.holders), context.name),
-                priority,
+                Priority.MERGE,
             )
             for source in plan.list_sources()
         ]
-        total, contribution_ids = await self._reducer.sum_node(plan.root, priority)
+        total, contribution_ids = await self._reducer.sum_node(plan.root)
         check_coverage(plan.root, contribution_ids)
         inputs = await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
         gathered_at = get_time()
         try:
-            result, blobs = await self._reducer.get_worker(priority).run_sized(
-                2 * context.layout.expert.file_size, compute_result, plan, total, inputs
+            result, blobs = await self._reducer.worker.run_sized(
+                2 * context.layout.expert.file_size, self._compute_version, plan, total, inputs
             )
         except ValueError as error:
             raise RefusalError("invalid_sum", str(error)) from error
         computed_at = get_time()
         entries = [Entry(plan.create_pin(blob.digest), blob.data) for blob in blobs]
         reach_crash_point("root.before_fsync")
-        await self._holder.hold_blobs(entries, isinstance(plan, MergePlan) and plan.defers_remainder)
+        await self._holder.hold_blobs(entries)
         reach_crash_point("root.after_fsync")
-        for blob in blobs[:2] if isinstance(plan, MergePlan) else ():
+        for blob in blobs[:2]:
             context.exchange.cache_transfer(blob)
         self._holder.report_blobs([Held(entry.pin) for entry in entries])
         logger.info(
-            "%s of %d contributions to expert %d: %.3f s for the inputs, %.3f s to compute, %.3f s to store",
-            *(type(plan).__name__, len(contribution_ids), plan.expert),
+            "merge of %d contributions to expert %d: %.3f s to fetch, %.3f s to compute, %.3f s to store",
+            *(len(contribution_ids), plan.expert),
             *(gathered_at - started_at, computed_at - gathered_at, get_time() - computed_at),
         )
         return result
@@ -120,7 +104,7 @@ class MergeRoot:
             parent,
             total,
             added,
-            plan.defers_remainder,
+            False,
         )
         has_package = version.package is not version.weights
         package = _create_transfer(version.package, None if has_package else version.digest)
@@ -136,18 +120,6 @@ class MergeRoot:
             package.size if has_package else 0,
         )
         return result, [package, step, *filter(None, [remainder])]
-
-    def _compute_remainder(
-        self, plan: RemainderPlan, total: UpdateSum, inputs: list[memoryview]
-    ) -> tuple[RemainderResult, list[Transfer]]:
-        parent, *added, package, remainder = inputs
-        lead, tail = map(
-            _create_transfer,
-            compute_deferred_remainder(
-                self._context.packages, plan.expert, parent, total, added, package, remainder
-            ),
-        )
-        return RemainderResult(lead.digest, lead.size, tail.digest, tail.size), [lead, tail]
 
 
 def _create_transfer(blob: Buffer, digest: str | None = None) -> Transfer:

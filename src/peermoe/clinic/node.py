@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.blobs.messages import Fetch, Priority, Reduce, Store
+from peermoe.blobs.messages import Fetch, Reduce, Store
 from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.store import BlobStore
 from peermoe.clinic.approval import ApprovedChannel
@@ -60,8 +60,8 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     Fetch | Store | control.ConfirmSession | control.SumMasks | control.EvaluateRelease | WitnessRequest
 )
 
-# Saves wait for the checks of uploads. Merges yield to a round's training, and deferred remainders to all.
-_WORKER_NICENESS, _MERGE_NICENESS, _REMAINDER_NICENESS = 2, 8, 16
+# Saves wait for the checks of uploads. Merges yield to a round's training.
+_WORKER_NICENESS, _MERGE_NICENESS = 2, 8
 _CACHED_EXPERT_COUNT = 3
 _MIN_CACHE_BYTES = 8 << 20
 # The clinic joins without its notes if reading them makes no progress for this long.
@@ -146,10 +146,7 @@ class ClinicNode:
         self.holder = Holder(context, bool(config.listen_address))
         self.author = Author(context, self.holder)
         merges = environment.create_worker("merges", 2, _MERGE_NICENESS)
-        remainders = environment.create_worker("remainders", 1, _REMAINDER_NICENESS)
-        self.reducer = Reducer(
-            exchange, codec, tasks, lambda priority: merges if priority == Priority.MERGE else remainders
-        )
+        self.reducer = Reducer(exchange, codec, tasks, merges)
         exports = (
             None
             if config.data_directory is None

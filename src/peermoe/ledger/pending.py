@@ -7,7 +7,7 @@ from peermoe.ledger.records import ContributionSaved
 
 
 class Pending(msgspec.Struct, gc=False):
-    """A saved contribution that is unmerged, or whose merge has a deferred remainder that is not saved."""
+    """A saved contribution that is unmerged, or is an input of a remainder that release 0.2 has left."""
 
     record: ContributionSaved
     sequence: int

@@ -27,6 +27,17 @@ class _VersionDigests(Protocol):
     def package_digest(self) -> str | None: ...
 
 
+class _VersionBlobs(_VersionDigests, Protocol):
+    @property
+    def package_size(self) -> int: ...
+
+    @property
+    def remainder_digest(self) -> str | None: ...
+
+    @property
+    def remainder_size(self) -> int: ...
+
+
 class BlobDigestMixin:
     __slots__ = ()
 
@@ -34,6 +45,11 @@ class BlobDigestMixin:
     def blob_digest(self: _VersionDigests) -> str:
         """The digest under which peers hold and report the version: its package's, if it has one."""
         return self.package_digest or self.digest
+
+    def list_blobs(self: _VersionBlobs) -> dict[str, int]:
+        """Return the sizes of the package and of the rounding error, by digest. 0 is an implied size."""
+        remainder = {self.remainder_digest: self.remainder_size} if self.remainder_digest else {}
+        return {self.package_digest or self.digest: self.package_size} | remainder
 
 
 class _Record(msgspec.Struct, frozen=True, kw_only=True, tag_field="type"):
@@ -267,16 +283,16 @@ class VersionCommitted(_Record, BlobDigestMixin, frozen=True, kw_only=True, tag=
     # The blob from which the weights follow, unless that is the weights file itself.
     package_digest: str | None = None
     package_size: int = 0
-    # The parent's deferred remainders that this merge has added.
+    # Those of the parent's `remainder_ids` that this version has added.
     added_remainder_ids: tuple[str, ...] = ()
-    # True if `remainder_digest` lacks the trainers' large matrices, for which a `RemainderSaved` follows.
+    # Only release 0.2 set it: `remainder_digest` lacks the large matrices, and a `RemainderSaved` follows.
     defers_remainder: bool = False
     # True if the parent's remainder had no live holder, so that a later merge adds it.
     defers_parent_remainder: bool = False
 
 
 class RemainderSaved(_Record, frozen=True, kw_only=True, tag="remainder_saved"):
-    """What the merge that made `version` has left out. Its contributions need no longer be held."""
+    """Written only by release 0.2: what the merge that made `version` has left out."""
 
     expert: int
     version: int
@@ -289,7 +305,7 @@ class RemainderSaved(_Record, frozen=True, kw_only=True, tag="remainder_saved"):
 
 
 class RemainderHoldersChanged(_Record, frozen=True, kw_only=True, tag="remainder_holders_changed"):
-    """New holders of a part or an input of a deferred remainder."""
+    """Written only by release 0.2: new holders of a part or an input of a remainder."""
 
     expert: int
     digest: str
@@ -297,9 +313,10 @@ class RemainderHoldersChanged(_Record, frozen=True, kw_only=True, tag="remainder
 
 
 class RemainderLost(_Record, frozen=True, kw_only=True, tag="remainder_lost"):
-    """Every copy of a part or an input of a deferred remainder was destroyed, so no merge will add it."""
+    """Every copy of a blob of a remainder was destroyed, so no merge will add it."""
 
     expert: int
+    # Empty if `digest` is the `remainder_digest` of versions.
     remainder_id: str
     digest: str
 
@@ -352,16 +369,18 @@ class RetentionChanged(_Record, frozen=True, kw_only=True, tag="retention_change
 
 
 class HoldersChanged(_Record, frozen=True, kw_only=True, tag="holders_changed"):
-    """New holders of a contribution, or else of the retained `version` of `lineage`."""
+    """New holders of a contribution or of `blob_digest`. Before 0.3.0: of all blobs of `version`."""
 
     expert: int
     lineage: int
     digest: str
     holders: tuple[str, ...]
     contribution_id: str | None = None
+    # Set if the blob is that version's package. `digest` is then that of its weights.
     version: int | None = None
-    # True if every copy of the head's remainder was destroyed, which takes two failures.
+    # Set only before 0.3.0, if every copy of the head's remainder was destroyed.
     remainder_lost: bool = False
+    blob_digest: str | None = None
 
 
 class LineageSplit(_Record, frozen=True, kw_only=True, tag="lineage_split"):
@@ -408,7 +427,7 @@ class ReleaseDeleted(_Record, frozen=True, kw_only=True, tag="release_deleted"):
 
 
 class ReleaseHoldersChanged(_Record, frozen=True, kw_only=True, tag="release_holders_changed"):
-    """New holders of weights that at least one release names."""
+    """Written only before 0.3.0: new holders of weights that at least one release names."""
 
     expert: int
     digest: str

@@ -8,23 +8,26 @@ from typing import ClassVar, NoReturn
 import msgspec
 
 from peermoe.blobs import merge_rule
+from peermoe.blobs.codec import LOW_RANK
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.api_tokens import TokenIndex
+from peermoe.ledger.blobs import BlobTable, Remainder
 from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.domains import DomainIndex
 from peermoe.ledger.example_counts import ExampleCountIndex
 from peermoe.ledger.invitations import InvitationIndex
-from peermoe.ledger.legacy import LegacyIndex
+from peermoe.ledger.legacy import LegacyIndex, replay_merge, replay_remainder
 from peermoe.ledger.losses import LossIndex
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
 from peermoe.ledger.records import BlobDigestMixin, Record, format_contribution_id
 from peermoe.ledger.releases import Release, ReleasedLineage, ReleasedVersion, ReleaseIndex
-from peermoe.ledger.remainders import RemainderIndex, changes_remainders
 from peermoe.model.protocol import SHARED
 
-_NO_REMAINDERS = RemainderIndex()
+_EMPTY_TABLE = BlobTable()
+# The first wire protocol whose coordinators keep every blob in `blob_tables`.
+_BLOB_TABLE_PROTOCOL = 4
 
 
 class RuleViolationError(Exception):
@@ -39,6 +42,7 @@ class Version(msgspec.Struct, BlobDigestMixin, kw_only=True):
     round: int = 0
     # Merges since version 0 along this ancestry. Empty versions do not count.
     merge_count: int = 0
+    # Those of its package, as in the table of blobs.
     holders: tuple[str, ...] = ()
     parent_digest: str | None = None
     step_digest: str | None = None
@@ -49,7 +53,7 @@ class Version(msgspec.Struct, BlobDigestMixin, kw_only=True):
     authors: set[str] = set()
     package_digest: str | None = None
     package_size: int = 0
-    # The deferred remainders of its ancestry that no merge up to this one has added.
+    # The remainders of its ancestry that its weights lack, besides `remainder_digest`.
     remainder_ids: tuple[str, ...] = ()
     # Its lineage's history, which a rollback restores. None for version 0 and the versions of 0.1.0.
     norm_history: merge_rule.NormHistory | None = None
@@ -124,8 +128,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
     min_rollback_round: int = 0
     # Replaces `genesis.retained_versions` while the clinics' disk limits are reached.
     retention_limit: int | None = None
-    # By expert, for those that have had a deferred remainder.
-    remainders: dict[int, RemainderIndex] = {}
+    # By expert. Until `has_blob_tables`, they have only the blobs of remainders.
+    blob_tables: dict[int, BlobTable] = msgspec.field(default={}, name="remainders")
+    has_blob_tables: bool = False
     releases: ReleaseIndex = msgspec.field(default_factory=ReleaseIndex)
     losses: LossIndex = msgspec.field(default_factory=LossIndex)
     promotions: PromotionIndex = msgspec.field(default_factory=PromotionIndex)
@@ -196,8 +201,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
         chain = self.lineages[lineage]
         return self.versions[chain.expert][chain.ancestry[-1]]
 
-    def get_remainders(self, expert: int) -> RemainderIndex:
-        return self.remainders.get(expert, _NO_REMAINDERS)
+    def get_blob_table(self, expert: int) -> BlobTable:
+        return self.blob_tables.get(expert, _EMPTY_TABLE)
+
+    def list_versions(self, expert: int) -> list[Version | ReleasedVersion]:
+        """Return every version that is a valid base, a rollback target or released."""
+        return [*self.versions[expert].values(), *self.releases.versions.get(expert, {}).values()]
+
+    def list_held_versions(self, expert: int) -> list[Version | ReleasedVersion]:
+        retained = [item for key in self.list_lineages(expert) for item in self.list_retained_versions(key)]
+        return [*retained, *self.releases.versions.get(expert, {}).values()]
 
     def list_head_numbers(self, clinic: str) -> dict[int, int]:
         return {expert: self.get_head(self.get_lineage(clinic, expert)).number for expert in self.versions}
@@ -292,23 +305,25 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._commit_version(record)
             case records.VersionRolledBack():
                 self._roll_back_version(record)
-            case records.RemainderSaved():
-                self._save_remainder(record)
             case records.RemainderLost():
                 self._drop_remainder(record)
-            case records.RemainderHoldersChanged():
-                blobs = self.get_remainders(record.expert).blobs
-                _check_rule(record.digest in blobs, "no deferred remainder needs the blob", record)
+            case records.RemainderSaved() | records.RemainderHoldersChanged():
                 self._check_holders(record.holders, None, record)
-                blobs[record.digest].holders = record.holders
+                table = self.get_blob_table(record.expert)
+                _check_rule(
+                    not self.has_blob_tables and replay_remainder(table, record),
+                    "the remainder is not awaited",
+                    record,
+                )
+                self._prune_blobs(record.expert)
             case records.RetentionChanged():
                 limit = record.retained_versions
                 _check_rule(0 <= (limit or 0) <= self.genesis.retained_versions, "bad retention", record)
                 for lineage, chain in self.lineages.items():
                     chain.min_merge_count = self._get_min_retained_count(lineage)
                 self.retention_limit = limit
-                for expert in self.remainders:
-                    self._prune_remainders(expert)
+                for expert in self.blob_tables:
+                    self._prune_blobs(expert)
             case records.HoldersChanged():
                 self._change_holders(record)
             case records.LineageSplit():
@@ -326,8 +341,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(not self.is_promoted(record.name), "the release is promoted", record)
                 self.releases.delete_release(record.name)
                 self.promotions.forget_release(record.name)
-                for expert in self.remainders:
-                    self._prune_remainders(expert)
+                for expert in self.blob_tables:
+                    self._prune_blobs(expert)
             case records.ReleasePromoted():
                 _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
                 version = self.sequence + 1 + self.losses.promotion_offset
@@ -394,6 +409,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.epoch = record.epoch
                 if record.protocol_version and not self.legacy.is_upgraded:
                     self._record_upgrade()
+                has_tables = (record.protocol_version or 0) >= _BLOB_TABLE_PROTOCOL
+                if has_tables and not self.has_blob_tables:
+                    self._create_blob_tables()
+                self.has_blob_tables = has_tables
             case records.RecordsLost():
                 self._record_loss(record)
             case records.LossAccepted():
@@ -411,13 +430,31 @@ class LedgerState(msgspec.Struct, kw_only=True):
             for lineage, chain in self.lineages.items()
             for holder in self.get_head(lineage).holders
         }
-        for expert, retained in self.versions.items():
-            released = self.releases.versions.get(expert, {})
-            versions: list[Version | ReleasedVersion] = [*retained.values(), *released.values()]
-            for version in versions:
+        for expert in self.versions:
+            for version in self.list_versions(expert):
                 copies = {(expert, version.remainder_digest, holder) for holder in version.holders}
                 if not copies <= held_copies:
                     version.remainder_digest, version.remainder_size = None, 0
+
+    def _create_blob_tables(self) -> None:
+        """Earlier releases recorded holders by version. A shared blob gets those of the newest."""
+        for expert in self.versions:
+            table = self.blob_tables.setdefault(expert, BlobTable())
+            for remainder in table.remainders.values():
+                remainder.is_legacy = self.genesis.encoding == LOW_RANK
+            for version in sorted(self.list_held_versions(expert), key=lambda item: item.number):
+                for digest, size in version.list_blobs().items() if version.holders else ():
+                    self._set_holders(expert, digest, version.holders, size, is_copied=False)
+
+    def _set_holders(
+        self, expert: int, digest: str, holders: tuple[str, ...], size: int = 0, is_copied: bool = True
+    ) -> None:
+        """With `is_copied`, the versions whose package it is get the same holders."""
+        table = self.blob_tables.setdefault(expert, BlobTable())
+        table.set_blob(digest, table.blobs[digest].size if digest in table.blobs else size, holders)
+        for version in self.list_versions(expert) if is_copied else ():
+            if version.blob_digest == digest:
+                version.holders = holders
 
     def _record_loss(self, record: records.RecordsLost) -> None:
         """Every later version, of both channels, gets a number that no clinic has seen."""
@@ -510,20 +547,23 @@ class LedgerState(msgspec.Struct, kw_only=True):
         )
         is_merge = bool(merged_ids) or record.expert == SHARED
         _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
-        violation = self.get_remainders(record.expert).describe_violation(record, parent)
-        _check_rule(not violation, violation, record)
+        added_ids = set(parent.remainder_ids).intersection(record.added_remainder_ids)
+        is_lacked = len(added_ids) == len(record.added_remainder_ids)
+        _check_rule(is_lacked, "an added remainder is not missing from the parent", record)
         merged = [chain.pending.pop(entry.contribution_id) for entry in record.contributions]
-        remainder_ids = parent.remainder_ids
-        if changes_remainders(record):
-            index = self.remainders.setdefault(record.expert, RemainderIndex())
-            remainder_ids = index.apply_merge(record, parent, merged, self.round_number)
+        remainder_ids = tuple(key for key in parent.remainder_ids if key not in added_ids)
+        if record.defers_parent_remainder and parent.remainder_digest:
+            table = self.blob_tables.setdefault(record.expert, BlobTable())
+            table.remainders[key := f"{record.version}-parent"] = Remainder(None, parent.remainder_digest)
+            remainder_ids += (key,)
+        if not self.has_blob_tables:
+            remainder_ids += replay_merge(self.blob_tables, record, parent, merged)
         if is_merge:
             chain.norm_history = record.norm_history or chain.norm_history
         version = self._append_version(record, parent.merge_count + is_merge, remainder_ids)
-        version.remainder_digest = record.remainder_digest
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
-            version.step_size, version.remainder_size = record.step_size, record.remainder_size
+            version.step_size = record.step_size
             chain.merged_round = record.round
             if self.legacy.is_upgraded:
                 # An audit compares earlier states with snapshots that lack `example_counts`.
@@ -539,34 +579,26 @@ class LedgerState(msgspec.Struct, kw_only=True):
             # After a rollback between rounds, these are not the weights with which the round closed.
             version.round = max(version.round, parent.round)
 
-    def _save_remainder(self, record: records.RemainderSaved) -> None:
-        index = self.get_remainders(record.expert)
-        _check_rule(bool(index.find_inputs(record.version)), "the remainder is not awaited", record)
-        self._check_holders(record.holders, None, record)
-        index.replace_inputs(record)
-        self._prune_remainders(record.expert)
-
     def _drop_remainder(self, record: records.RemainderLost) -> None:
-        expert, lost_id = record.expert, record.remainder_id
-        _check_rule(lost_id in self.get_remainders(expert).by_id, "the remainder is not retained", record)
-        released = self.releases.versions.get(expert, {})
-        versions: list[Version | ReleasedVersion] = [*self.versions[expert].values(), *released.values()]
-        for version in versions:
+        lost_id, table = record.remainder_id, self.get_blob_table(record.expert)
+        _check_rule(not lost_id or lost_id in table.remainders, "the remainder is not retained", record)
+        for version in self.list_versions(record.expert):
             version.remainder_ids = tuple(key for key in version.remainder_ids if key != lost_id)
-        self._prune_remainders(expert)
+            if not lost_id and version.remainder_digest == record.digest:
+                version.remainder_digest = None
+        self._prune_blobs(record.expert)
 
-    def _prune_remainders(self, expert: int) -> None:
-        if index := self.remainders.get(expert):
-            if self.retention_limit is not None:
-                # A version that is only a valid base, and no rollback target, needs no remainder.
-                retained = map(self.list_retained_versions, self.list_lineages(expert))
-                numbers = {version.number for versions in retained for version in versions}
-                for number in self.versions[expert].keys() - numbers:
-                    self.versions[expert][number].remainder_ids = ()
-            used_ids = {key for version in self.versions[expert].values() for key in version.remainder_ids}
-            for released in self.releases.versions.get(expert, {}).values():
-                used_ids.update(released.remainder_ids)
-            index.prune_remainders(used_ids)
+    def _prune_blobs(self, expert: int) -> None:
+        if (table := self.blob_tables.get(expert)) is None:
+            return
+        held = self.list_held_versions(expert)
+        if self.retention_limit is not None:
+            # A version that is only a valid base, and no rollback target, needs no remainder.
+            for number in self.versions[expert].keys() - {v.number for v in held if isinstance(v, Version)}:
+                self.versions[expert][number].remainder_ids = ()
+        remainder_ids = {key for version in self.list_versions(expert) for key in version.remainder_ids}
+        digests = (digest for version in held if self.has_blob_tables for digest in version.list_blobs())
+        table.prune_entries(remainder_ids, digests)
 
     def _roll_back_version(self, record: records.VersionRolledBack) -> None:
         parent = self._check_successor(record)
@@ -580,8 +612,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             _reject_record("the version is not retained", record)
         retired = set() if record.replaces_lost_head else chain.pending.keys()
         _check_rule(set(record.retired_contributions) == retired, "unlisted retirement", record)
-        is_known = self.get_remainders(record.expert).by_id.keys() >= set(record.remainder_ids)
-        _check_rule(is_known, "a deferred remainder is not retained", record)
+        is_known = self.get_blob_table(record.expert).remainders.keys() >= set(record.remainder_ids)
+        _check_rule(is_known, "a remainder is not retained", record)
         if not record.replaces_lost_head:
             chain.pending.clear()
             chain.min_base_version = record.version
@@ -592,7 +624,6 @@ class LedgerState(msgspec.Struct, kw_only=True):
         version = self._append_version(
             record, parent.merge_count + (record.digest != parent.digest), record.remainder_ids
         )
-        version.remainder_digest, version.remainder_size = record.remainder_digest, record.remainder_size
         version.round += record.is_after_round
         if not (record.is_after_round or self.is_round_open):
             self.legacy.rollback_sequences.setdefault(record.round, version.sequence)
@@ -630,9 +661,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
             holders=record.holders,
             package_digest=record.package_digest,
             package_size=record.package_size,
+            remainder_digest=record.remainder_digest,
+            remainder_size=record.remainder_size,
             remainder_ids=remainder_ids,
         )
         self.last_numbers[record.expert] = record.version
+        for digest, size in version.list_blobs().items() if self.has_blob_tables else ():
+            # Only a merge's holders have the remainder too.
+            is_merge = isinstance(record, records.VersionCommitted) and record.step_digest
+            if is_merge or digest == version.blob_digest:
+                self._set_holders(record.expert, digest, record.holders, size)
         chain = self.lineages[record.lineage]
         if self.legacy.is_upgraded:
             # An audit compares earlier states with snapshots that lack this field.
@@ -652,17 +690,25 @@ class LedgerState(msgspec.Struct, kw_only=True):
         for number in self.versions[expert].keys() - in_use:
             del self.versions[expert][number]
             self.pruned_sequences[expert] = self.sequence
-        self._prune_remainders(expert)
+        self._prune_blobs(expert)
         self.deltas.prune_bases(expert, {version.digest for version in self.versions[expert].values()})
 
     def _change_holders(self, record: records.HoldersChanged) -> None:
         chain = self._get_chain(record.expert, record.lineage)
         if record.contribution_id is not None:
-            merged = self.get_remainders(record.expert).find_contribution(record.contribution_id)
+            merged = self.get_blob_table(record.expert).find_contribution(record.contribution_id)
             if (pending := chain.pending.get(record.contribution_id, merged)) is None:
                 raise RuleViolationError(f"the contribution is not pending: {record}")
             self._check_holders(record.holders, pending.record.clinic, record)
             pending.holders = record.holders
+            return
+        if digest := record.blob_digest:
+            is_live = digest in self.get_blob_table(record.expert).blobs or any(
+                digest in version.list_blobs() for version in self.list_held_versions(record.expert)
+            )
+            _check_rule(is_live, "the blob is not retained", record)
+            self._check_holders(record.holders, None, record)
+            self._set_holders(record.expert, digest, record.holders)
             return
         version = self.find_retained_version(record.lineage, record.version or 0)
         if version is None or version.digest != record.digest:
@@ -759,6 +805,7 @@ def create_state(genesis: records.NetworkCreated) -> LedgerState:
         next_lineage=genesis.model.expert_count,
         versions={expert: {0: Version(number=0, digest=digests[expert], sequence=1)} for expert in digests},
         last_numbers=dict.fromkeys(digests, 0),
+        has_blob_tables=True,
     )
 
 

@@ -1,7 +1,6 @@
 """A network's byte allowance, a round's deadline, and the smallest model whose rounds fit."""
 
 from peermoe.blobs.codec import get_encoding
-from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT, RoundConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
@@ -17,8 +16,6 @@ from peermoe.transport.limiter import (
 
 # Typical IP-level bytes in a round, ledger replication included; see journal/byte-limiter.md.
 _CLINIC_BYTES, _CONTRIBUTION_BYTES, _MERGE_BYTES, _HEAD_BYTES = 8_000, 1_200, 1_500, 150
-# With deferred remainders, a round has about this many times the messages.
-_REMAINDER_RATIO = 2
 
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
@@ -81,10 +78,9 @@ def check_model_size(
     """Refuse a new network whose rounds would wait for tokens. An existing one only runs more slowly."""
     spec, clinic_bytes = genesis.model, compute_clinic_allowance(genesis)
     merge_count = min(clinic_count * spec.experts_per_round, spec.expert_count)
-    round_bytes = (
-        clinic_count * (_CLINIC_BYTES + min(spec.experts_per_round, merge_count) * _CONTRIBUTION_BYTES)
-        + merge_count * (_MERGE_BYTES + clinic_count * _HEAD_BYTES)
-    ) * (_REMAINDER_RATIO if UpdateCodec(spec, genesis.encoding).has_matrices else 1)
+    round_bytes = clinic_count * (
+        _CLINIC_BYTES + min(spec.experts_per_round, merge_count) * _CONTRIBUTION_BYTES
+    ) + merge_count * (_MERGE_BYTES + clinic_count * _HEAD_BYTES)
     if update_layout.element_count:
         round_bytes += (MIN_TERM_COUNT + MASK_SUM_COUNT) * 4 * update_layout.element_count
         round_bytes += ModelLayout(spec).shared.file_size

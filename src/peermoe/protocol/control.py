@@ -11,7 +11,7 @@ from msgspec import Meta
 from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.messages import Count
-from peermoe.blobs.plan import Plan, SumNode
+from peermoe.blobs.plan import MergePlan, SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.config import Address, DomainName, Role
 from peermoe.data.exports import ExportProblem
@@ -210,27 +210,10 @@ class MergeResult(_Message, BlobDigestMixin, frozen=True):
     package_digest: Digest | None = None
     package_size: Count = 0
 
-    def list_digests(self) -> list[str]:
-        """Return the blobs that a holder of record must have."""
-        return list(filter(None, (self.blob_digest, self.remainder_digest)))
-
-
-class RemainderResult(_Message, frozen=True):
-    lead_digest: Digest
-    lead_size: Count
-    tail_digest: Digest
-    tail_size: Count
-
-    def list_digests(self) -> list[str]:
-        return [self.lead_digest, self.tail_digest]
-
-
-PlanResult = MergeResult | RemainderResult
-
 
 class Merged(_Message, frozen=True):
     plan_hash: bytes
-    result: PlanResult
+    result: MergeResult
 
 
 class MergeFailed(_Message, frozen=True):
@@ -557,7 +540,7 @@ class Discard(_Message, frozen=True):
 
 
 class Merge(_Message, frozen=True):
-    plan: Plan
+    plan: MergePlan
 
 
 class StartSum(_Message, frozen=True):

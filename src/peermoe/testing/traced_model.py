@@ -8,13 +8,11 @@ import msgspec
 import numpy as np
 
 from peermoe.model import synthetic
-from peermoe.model.factors import Factors
 from peermoe.model.protocol import SHARED, ExpertLoader, ExpertUpdate, Signature, Tensors, Trainer
 from peermoe.testing.checker import training_tracers
 from peermoe.testing.checker.training_tracers import MATRIX_NAME, MATRIX_SHAPE
 
-_ROW_COUNT, _ROW_LENGTH = MATRIX_SHAPE
-_NOISE_SCALE: Final = 2.0**-4
+_ROW_LENGTH: Final = MATRIX_SHAPE[1]
 # The matcher needs evidence from several experts.
 _SIGNATURE_COUNT: Final = 8
 # Every clinic trains expert 0. The others only raise the server's byte allowance.
@@ -28,13 +26,10 @@ class TracedTrainer(synthetic.SyntheticTrainer):
         example_count = training_tracers.BASE_EXAMPLE_COUNT + round_number
         for expert in experts:
             matrix = np.zeros(MATRIX_SHAPE, np.float32)
-            if tracer := training_tracers.generate_tracer(self._clinic, expert, example_count):
-                matrix[tracer.row_indices] = tracer.rows
-            row_indices = tracer.row_indices if tracer else [0]
-            factors = Factors(np.eye(_ROW_COUNT, dtype=np.float32)[:, row_indices], matrix[row_indices])
-            # This keeps the norms of all rounds alike, so that no tracer is clipped.
-            noise = synthetic.create_noise(_ROW_LENGTH, _NOISE_SCALE, self._clinic, expert, round_number)
-            yield ExpertUpdate(expert, {MATRIX_NAME: factors, synthetic.TENSOR_NAME: noise}, example_count)
+            tracer = training_tracers.generate_tracer(self._clinic, expert, example_count)
+            matrix[tracer.row_indices] = tracer.rows
+            delta = {MATRIX_NAME: matrix, synthetic.TENSOR_NAME: np.zeros(_ROW_LENGTH, np.float32)}
+            yield ExpertUpdate(expert, delta, example_count)
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Clinics with odd and even numbers disagree, so that ten or more split."""
@@ -59,6 +54,5 @@ def create_model(labels: Sequence[str]) -> TracedModel:
             spec,
             name=training_tracers.MODEL_NAME,
             expert_shapes={**spec.expert_shapes, MATRIX_NAME: MATRIX_SHAPE},
-            update_rank=training_tracers.UPDATE_RANK,
         )
     )

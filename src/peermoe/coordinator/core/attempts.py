@@ -11,7 +11,6 @@ from peermoe.blobs.plan import (
     ROOT_COUNT,
     BlobSource,
     MergePlan,
-    Plan,
     SumNode,
     Term,
     build_reduction,
@@ -23,7 +22,7 @@ from peermoe.coordinator.core.holdings import Reports
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.pending import Pending
-from peermoe.protocol.control import Merge, PlanResult, StartSum
+from peermoe.protocol.control import Merge, MergeResult, StartSum
 from peermoe.transport.endpoint import Peer
 
 # The fan-in is chosen so that a tree node downloads its partial sums within this many seconds. One more tree
@@ -75,16 +74,15 @@ def find_source(context: Context, expert: int, digest: str, size: int) -> BlobSo
     return BlobSource(digest, size, tuple(peers)) if peers or is_seeded else None
 
 
-def plan_reduction(context: Context, terms: Sequence[Term], roots: Sequence[str], is_exact: bool) -> SumNode:
-    codec, members = context.codec, context.fleet.members
-    sum_size = codec.typical_sum_size if is_exact else codec.typical_approximate_sum_size
+def plan_reduction(context: Context, terms: Sequence[Term], roots: Sequence[str]) -> SumNode:
+    sum_size, members = context.codec.typical_sum_size, context.fleet.members
     downlink = min(members[root].downlink_mbps for root in roots[:2]) * BYTES_PER_MEGABIT
     fan_in = int(min(max(_MAX_GATHER_TIME_S * downlink / sum_size, _MIN_FAN_IN), _MAX_FAN_IN))
-    return build_reduction(terms, roots, fan_in, sum_size, is_exact)
+    return build_reduction(terms, roots, fan_in, sum_size)
 
 
 class RootTimes:
-    """What earlier plans of one kind say about the time that a root needs."""
+    """What earlier plans say about the time that a root needs."""
 
     def __init__(self) -> None:
         self.reported_at: dict[str, float] = defaultdict(float)
@@ -93,27 +91,24 @@ class RootTimes:
 
 
 class Attempt:
-    def __init__(self, context: Context, times: RootTimes, plan: Plan, roots: Sequence[str]) -> None:
+    def __init__(self, context: Context, times: RootTimes, plan: MergePlan, roots: Sequence[str]) -> None:
         self.plan = plan
         self.plan_hash = compute_plan_hash(plan)
         self.terms = plan.root.list_terms()
         # root -> when it was given the plan
         self.roots: dict[str, float] = {}
         self.failed_roots: dict[str, str] = {}
-        self.results: dict[str, PlanResult] = {}
+        self.results: dict[str, MergeResult] = {}
         self._context = context
         self._times = times
         self._input_bytes = sum(term.size for term in self.terms) + sum(
             source.size for source in plan.list_sources()
         )
-        for child in plan.root.children if isinstance(plan, MergePlan) else ():
-            message = StartSum(child)
-            # Only a small sum is requested from all of its reducers at once.
-            for reducer in child.reducers[:1] if child.is_exact else child.reducers:
-                context.outbox.send_message(reducer.name, message)
+        for child in plan.root.children:
+            context.outbox.send_message(child.reducers[0].name, StartSum(child))
         self._add_roots(roots)
 
-    def handle_result(self, root: str, result: PlanResult) -> None:
+    def handle_result(self, root: str, result: MergeResult) -> None:
         self.results[root] = result
         self._times.slowdowns.append(self._get_silence_s(root) / self._estimate_duration_s(root))
         self._times.reported_at[root] = self._context.fleet.now
@@ -124,13 +119,13 @@ class Attempt:
             self.results.pop(clinic, None)
             self.failed_roots[clinic] = "it disconnected"
 
-    def find_agreement(self) -> tuple[PlanResult | None, list[str]]:
+    def find_agreement(self) -> tuple[MergeResult | None, list[str]]:
         """Return the result that most live roots hold, and up to two of them as its holders."""
         holdings, agreeing = self._context.holdings, defaultdict(list)
         for root, result in self.results.items():
             if self._context.fleet.is_live(root) and all(
                 root in holdings.find_digest_holders(self.plan.expert, digest)
-                for digest in result.list_digests()
+                for digest in result.list_blobs()
             ):
                 agreeing[result].append(root)
         agreed, roots = max(agreeing.items(), key=lambda item: len(item[1]), default=(None, []))
@@ -142,7 +137,7 @@ class Attempt:
     def add_roots(self, count: int) -> bool:
         """Return False if no root is working, and no further one may be added."""
         kept = [*self.find_agreement()[1], *self.list_progressing_roots()]
-        replacements = self._context.placement.choose_roots(count, kept, self.roots, type(self.plan))
+        replacements = self._context.placement.choose_roots(count, kept, self.roots)
         if len(self.roots) < _MAX_ROOTS:
             self._add_roots(replacements)
         return bool(self._list_working_roots())
@@ -192,10 +187,10 @@ class AttemptRegistry:
         self._context = context
         self._attempts: dict[bytes, Attempt] = {}
         self._decided: list[Attempt] = []
-        self._times: dict[type, RootTimes] = defaultdict(RootTimes)
+        self._times = RootTimes()
 
-    def start_attempt(self, plan: Plan, roots: Sequence[str]) -> Attempt:
-        attempt = Attempt(self._context, self._times[type(plan)], plan, roots)
+    def start_attempt(self, plan: MergePlan, roots: Sequence[str]) -> Attempt:
+        attempt = Attempt(self._context, self._times, plan, roots)
         self._attempts[attempt.plan_hash] = attempt
         return attempt
 

@@ -139,7 +139,7 @@ def _apply_change(context: Context, change: Split | Move) -> None:
         clinic for clinic in change.clinics if (state.get_lineage(clinic, expert) == lineage) == is_split
     ]
     head = state.get_head(lineage)
-    confirmed = context.holdings.find_version_holders(expert, head.blob_digest, head.remainder_digest)
+    confirmed = context.holdings.find_digest_holders(expert, head.blob_digest)
     holders = sorted(
         confirmed, key=lambda name: (not context.fleet.is_live(name), name not in head.holders, name)
     )

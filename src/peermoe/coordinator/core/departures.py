@@ -8,9 +8,9 @@ from collections.abc import Iterator
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.replicas import ReplicaIndex, Subject
+from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.errors import RefusalError
-from peermoe.ledger.pending import Pending
+from peermoe.ledger.live_blobs import describe_contribution
 from peermoe.ledger.records import NodeRevoked
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import KeysRevoked
@@ -63,9 +63,9 @@ class Departures:
     def request_verifications(self, clinic: str) -> list[events.VerifyCopies]:
         """Every other holder is asked, because any of them may stall."""
         missing: dict[str, set[str]] = defaultdict(set)
-        for digests, holders in self._iterate_unverified(clinic):
+        for digest, holders in self._iterate_unverified(clinic):
             for name in holders:
-                missing[name].update(set(digests) - self._verified[clinic][name])
+                missing[name].add(digest)
         requests = {
             (clinic, name): events.VerifyCopies(clinic, name, tuple(sorted(digests)))
             for name, digests in sorted(missing.items())
@@ -86,27 +86,20 @@ class Departures:
         for verified in self._verified.values():
             verified.pop(holder, None)
 
-    def _iterate_unverified(self, clinic: str) -> Iterator[tuple[list[str], list[str]]]:
-        """Yield the digests and the other holders of each subject that none of those has verified."""
+    def _iterate_unverified(self, clinic: str) -> Iterator[tuple[str, list[str]]]:
+        """Yield the digest and the other holders of each blob that none of those has verified."""
         verified = self._verified.setdefault(clinic, defaultdict(set))
-        for subject, digests, holders in self._replicas.list_other_copies(clinic):
-            if not (
-                self._is_retiring(subject) or any(verified[name].issuperset(digests) for name in holders)
-            ):
-                yield digests, holders
-
-    def _is_retiring(self, subject: Subject) -> bool:
-        """A merged contribution stays, because a deferred remainder is computed from it."""
-        return (
-            isinstance(subject, Pending)
-            and self._fleet.is_retiring(subject.record.clinic)
-            and any(subject.record.contribution_id in item.pending for item in self._state.lineages.values())
-        )
+        for blob, holders in self._replicas.list_other_copies(clinic):
+            # A revocation retires only unmerged contributions.
+            is_retiring = blob.is_merge_input and self._fleet.is_retiring(blob.author)
+            if not (is_retiring or any(blob.digest in verified[name] for name in holders)):
+                yield blob.digest, holders
 
     def _has_work(self, clinic: str) -> bool:
         """Whether repair still needs a leaving clinic, or one of its contributions can still be merged."""
         return self._replicas.is_needed(clinic) or any(
-            pending.record.clinic == clinic and not self._replicas.is_lost(lineage, pending)
+            pending.record.clinic == clinic
+            and not self._replicas.is_lost(describe_contribution(lineage, pending))
             for lineage, chain in self._state.lineages.items()
             for pending in chain.pending.values()
         )

@@ -55,7 +55,7 @@ class FailureDomains:
         """Return `count` of `names` that pass the ledger's rule now, or fewer if another copy is needed."""
         holders = self.spread_names(names)[:count]
         if self.needs_other_domain(holders, author, count):
-            return tuple(holders[: self._count_domains(holders)])
+            return tuple(holders[: self.count_domains(holders)])
         if not self._outbox.state.domains.is_spread(holders, author):
             self.record_availability()
         return tuple(holders)
@@ -66,7 +66,7 @@ class FailureDomains:
 
     def needs_other_domain(self, holders: Sequence[str], author: str = "", count: int = 2) -> bool:
         """Whether `holders` span fewer than `count` domains, although a clinic of another could hold."""
-        if not self.declared or self._count_domains(holders) >= min(count, len(holders)):
+        if not self.declared or self.count_domains(holders) >= min(count, len(holders)):
             return False
         used = set(map(self.declared.get, holders))
         return any(
@@ -76,5 +76,5 @@ class FailureDomains:
             for name in names
         )
 
-    def _count_domains(self, names: Iterable[str]) -> int:
+    def count_domains(self, names: Iterable[str]) -> int:
         return len({self.declared.get(name) or (name,) for name in names})

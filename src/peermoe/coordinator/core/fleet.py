@@ -44,8 +44,8 @@ class Member:
     disk_full_until: float = -math.inf
     # Whether its last refusal of a blob was due to `disk_limit_mb`.
     is_at_limit: bool = False
-    # The type of a plan -> until when the clinic counts as too full for such a plan's result.
-    plan_refused_until: dict[type, float] = field(default_factory=dict)
+    # The type of a plan -> until when the clinic counts as too full for a merge's result.
+    plan_refused_until: float = -math.inf
     # Peers with which it has been asked to keep a connection.
     connected_names: set[str] = field(default_factory=set)
     # From its latest Intent.
@@ -148,14 +148,14 @@ class Fleet:
         member = self.members[name]
         return member.is_at_limit and member.disk_full_until >= self.now
 
-    def has_reserve(self, name: str, plan_type: type) -> bool:
-        """Whether it is at its limit, but may still have the space that it keeps free for such a plan."""
+    def has_reserve(self, name: str) -> bool:
+        """Whether it is at its limit, but may still have the space that it keeps free for a merge."""
         member = self.members[name]
         is_usable = self.is_at_limit(name) and self.is_reachable(name) and not member.is_leaving
-        return is_usable and member.plan_refused_until.get(plan_type, -math.inf) < self.now
+        return is_usable and member.plan_refused_until < self.now
 
-    def record_refused_plan(self, name: str, plan_type: type) -> None:
-        self.members[name].plan_refused_until[plan_type] = self.now + _DISK_FULL_BACKOFF_S
+    def record_refused_plan(self, name: str) -> None:
+        self.members[name].plan_refused_until = self.now + _DISK_FULL_BACKOFF_S
 
     def get_absence_s(self, name: str) -> float:
         member = self.members.get(name)

@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from peermoe.blobs.plan import REMAINDER_LINEAGE
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.outbox import Outbox
@@ -144,10 +143,6 @@ class Holdings:
         reports = map(self._versions[expert].__getitem__, self._version_pins.get((expert, digest), ()))
         return set[str]().union(*reports)
 
-    def find_version_holders(self, expert: int, digest: str, remainder_digest: str | None) -> set[str]:
-        holders = self.find_digest_holders(expert, digest)
-        return holders & self.find_digest_holders(expert, remainder_digest) if remainder_digest else holders
-
     def release_changed_pins(self) -> None:
         self.release_obsolete_pins(*sorted(self.changed_experts))
         self.changed_experts.clear()
@@ -163,8 +158,6 @@ class Holdings:
     def _remove_obsolete_pins(self, expert: int, released: dict[str, list[Pin]]) -> None:
         retained = self._list_retained_digests(expert)
         in_use = set().union(*(digests for other, digests in self.inputs_in_use.values() if other == expert))
-        for inputs in self._state.get_remainders(expert).list_inputs():
-            in_use.update([pending.record.digest for pending in inputs.contributions.values()])
         for table in (self._contributions[expert], self._versions[expert]):
             candidates = [
                 pin
@@ -210,8 +203,6 @@ class Holdings:
         state = self._state
         if pin.base_version > state.last_numbers[pin.expert] or pin.lineage >= state.next_lineage:
             return True
-        if pin.lineage == REMAINDER_LINEAGE:
-            return state.get_remainders(pin.expert).find_inputs(pin.base_version) is not None
         return pin.lineage in state.lineages and state.get_head(pin.lineage).number <= pin.base_version
 
     def _get_table(self, pin: Pin) -> dict[Pin, Reports]:
@@ -223,18 +214,17 @@ class Holdings:
             if state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False:
                 return False
             pending = state.find_pending(pin.clinic, pin.expert, pin.base_version)
-            if pending is None and (remainders := state.remainders.get(pin.expert)):
-                pending = remainders.find_contribution(
+            if pending is None and (table := state.get_blob_table(pin.expert)).remainders:
+                pending = table.find_contribution(
                     format_contribution_id(pin.clinic, pin.expert, pin.base_version)
                 )
             return pending is None or pending.record.digest != pin.digest
         return not self._may_commit(pin) and pin.digest not in self._list_retained_digests(pin.expert)
 
     def _list_retained_digests(self, expert: int) -> set[str | None]:
-        state, digests = self._state, set[str | None](self._state.get_remainders(expert).blobs)
-        for released in state.releases.versions.get(expert, {}).values():
-            digests |= {released.blob_digest, released.remainder_digest}
-        for lineage in state.list_lineages(expert):
-            for version in state.list_retained_versions(lineage):
-                digests |= {version.blob_digest, version.step_digest, version.remainder_digest}
-        return digests
+        """Steps have no holders of record, because a clinic without one downloads the version."""
+        state = self._state
+        retained = [item for key in state.list_lineages(expert) for item in state.list_retained_versions(key)]
+        steps = (version.step_digest for version in retained)
+        blobs = (digest for version in state.list_held_versions(expert) for digest in version.list_blobs())
+        return {*state.get_blob_table(expert).blobs, *blobs, *steps}

@@ -9,7 +9,7 @@ from itertools import islice
 import numpy as np
 
 from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients, compute_present_share
-from peermoe.blobs.plan import ROOT_COUNT, BlobSource, MergePlan, RemainderPlan, Term
+from peermoe.blobs.plan import ROOT_COUNT, BlobSource, MergePlan, Term
 from peermoe.blobs.store import Pin
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.attempts import (
@@ -20,6 +20,7 @@ from peermoe.coordinator.core.attempts import (
     list_held_contributions,
     plan_reduction,
 )
+from peermoe.coordinator.core.carried import Remainders, find_remainders
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import get_pending_pin
@@ -39,8 +40,7 @@ class _Merge:
     attempt: Attempt
     clipped: dict[str, float]
     norm_history: NormHistory
-    added_remainder_ids: tuple[str, ...]
-    defers_parent_remainder: bool
+    remainders: Remainders
     saved_share: float
     # Contributions that an earlier plan of this merge could not read.
     excluded: set[str]
@@ -83,8 +83,6 @@ class MergeTracker:
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
         # lineage -> what follows once the retention limiter has freed space
         self._awaiting_space: dict[int, Callable[[], None]] = {}
-        # expert -> the version whose remainder a full root has last refused, and the round of that refusal
-        self._refused_remainders: dict[int, tuple[int, int]] = {}
 
     def list_awaited_clinics(self) -> set[str]:
         authors = {pin.clinic for lineage in self._retries for pin in self._list_author_only_pins(lineage)}
@@ -138,7 +136,7 @@ class MergeTracker:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = self.list_mergeable_contributions(lineage, excluded)
         parent = self._find_parent(chain.expert, head)
-        roots = context.placement.complete_roots(context.placement.list_first_holders(lineage), MergePlan)
+        roots = context.placement.complete_roots(context.placement.list_first_holders(lineage))
         if parent is None and (isolated := self._list_isolated_roots(chain.expert, head)):
             roots, peers = isolated, tuple(context.fleet.list_peers(isolated))
             parent = BlobSource(head.blob_digest, self._get_package_size(head), peers)
@@ -149,7 +147,7 @@ class MergeTracker:
             failure = "no holder of a saved contribution is reachable"
         elif parent is None:
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
-        elif len(roots) < 2 or self._is_space_in_use() or self._awaits_remainder(chain.expert, head):
+        elif len(roots) < 2 or self._is_space_in_use():
             if self._retention.is_step_due() or self._is_space_in_use():
                 self._awaiting_space[lineage] = partial(
                     self.start_merge, lineage, saved_share, excluded, plan_count
@@ -158,33 +156,15 @@ class MergeTracker:
             failure = "fewer than two peers can hold the result"
         else:
             terms, clipped, norm_history = self._weigh_contributions(lineage, mergeable, saved_share)
-            # A merge of only API contributions takes no lossy step, which keeps their error bound.
-            is_deferring = context.codec.has_matrices and not all(
-                held.pending.record.is_external for held in mergeable
-            )
-            leads = self._find_leads(chain.expert, head, is_deferring)
-            size = head.remainder_size or context.codec.typical_sum_size
-            remainder = (
-                find_source(context, chain.expert, head.remainder_digest, size)
-                if head.remainder_digest
-                else None
-            )
-            plan = MergePlan(
-                chain.expert,
-                parent,
-                (*filter(None, [remainder]), *leads.values()),
-                plan_reduction(context, terms, roots, is_exact=not is_deferring),
-                lineage,
-                head.number,
-                is_deferring,
-            )
+            remainders = find_remainders(context, chain.expert, head)
+            root = plan_reduction(context, terms, roots)
+            plan = MergePlan(chain.expert, parent, remainders.sources, root, lineage, head.number)
             self._merges[lineage] = _Merge(
                 plan,
                 self._registry.start_attempt(plan, roots),
                 clipped,
                 norm_history,
-                tuple(leads),
-                bool(head.remainder_digest) and remainder is None,
+                remainders,
                 saved_share,
                 set(excluded),
                 plan_count,
@@ -198,18 +178,6 @@ class MergeTracker:
     def _is_space_in_use(self) -> bool:
         """Roots with space for one result would fill it with those of different merges, and commit none."""
         return bool(self._merges) and self._retention.is_exhausted()
-
-    def _awaits_remainder(self, expert: int, head: Version) -> bool:
-        """Whether a merge would take the space that an earlier one's remainder lacks, and free none."""
-        if self._state.retention_limit is None or expert not in self._refused_remainders:
-            return False
-        version, refused_round = self._refused_remainders[expert]
-        return (
-            refused_round >= self._state.round_number - 1
-            and self._state.get_remainders(expert).find_inputs(version) is not None
-            # Only a merge replaces several saved remainders with one.
-            and len(self._find_leads(expert, head, is_deferring=True)) < 2
-        )
 
     def _get_package_size(self, head: Version) -> int:
         return head.package_size or self._context.codec.layout.file_size
@@ -233,26 +201,6 @@ class MergeTracker:
         # An absent holder may bring the head back to the other side, which a further merge would prevent.
         return sorted(holders) if len(holders) >= 2 and holders <= fleet.isolated_names else []
 
-    def _find_leads(self, expert: int, head: Version, is_deferring: bool) -> dict[str, BlobSource]:
-        """Return the deferred remainders that can be added now. The others wait for a later merge."""
-        index, leads = self._state.get_remainders(expert), {}
-        for remainder_id in head.remainder_ids:
-            remainder = index.by_id[remainder_id]
-            if remainder.inputs or (remainder.tail_digest and not is_deferring):
-                continue
-            lead, *tails = (
-                find_source(
-                    self._context,
-                    expert,
-                    digest,
-                    index.blobs[digest].size or self._context.codec.typical_sum_size,
-                )
-                for digest in remainder.list_digests()
-            )
-            if lead and all(tails):
-                leads[remainder_id] = lead
-        return leads
-
     def handle_merged(self, clinic: str, message: Merged) -> None:
         if attempt := self._registry.find_attempt(clinic, message.plan_hash):
             attempt.handle_result(clinic, message.result)
@@ -265,15 +213,10 @@ class MergeTracker:
         attempt.failed_roots[clinic] = message.reason
         fleet, merge = self._context.fleet, self._find_merge(attempt)
         if message.reason.startswith("disk_full"):
-            fleet.record_refused_plan(clinic, type(plan := attempt.plan))
-            if isinstance(plan, RemainderPlan):
-                self._refused_remainders[plan.expert] = plan.version, self._state.round_number
-        if merge or isinstance(attempt.plan, RemainderPlan):
-            fleet.record_problem(
-                fleet.members[clinic], self._state.round_number, "merge_failed", message.reason
-            )
+            fleet.record_refused_plan(clinic)
         if merge is None:
             return
+        fleet.record_problem(fleet.members[clinic], self._state.round_number, "merge_failed", message.reason)
         if (unavailable := message.unavailable_contribution) and not self._replan_for_lost_holders(merge):
             merge.unavailable_counts[unavailable] += 1
             # Fewer roots may be the ones that are cut off.
@@ -304,7 +247,7 @@ class MergeTracker:
             self._on_outcome(MergeOutcome(lineage, failure=reason))
 
     def _find_merge(self, attempt: Attempt) -> _Merge | None:
-        merge = self._merges.get(attempt.plan.lineage) if isinstance(attempt.plan, MergePlan) else None
+        merge = self._merges.get(attempt.plan.lineage)
         return merge if merge and merge.attempt is attempt else None
 
     def _weigh_contributions(
@@ -357,7 +300,7 @@ class MergeTracker:
     def _advance_merge(self, merge: _Merge) -> None:
         attempt = merge.attempt
         result, holders = attempt.find_agreement()
-        if len(holders) >= 2 and isinstance(result, MergeResult):
+        if len(holders) >= 2 and result:
             self._commit_merge(merge, result, holders[:2])
             return
         # Its roots would only fail after a timeout at each of the absent holders.
@@ -424,9 +367,8 @@ class MergeTracker:
             norm_history=merge.norm_history,
             package_digest=result.package_digest,
             package_size=result.package_size,
-            added_remainder_ids=merge.added_remainder_ids,
-            defers_remainder=plan.defers_remainder,
-            defers_parent_remainder=merge.defers_parent_remainder,
+            added_remainder_ids=merge.remainders.added_ids,
+            defers_parent_remainder=merge.remainders.defers_parent,
         )
         self._context.outbox.append_record(record)
         self._context.placement.record_sizes([term.size for term in merge.attempt.terms])

@@ -169,21 +169,32 @@ class Placement:
             avoided = avoided | domains.list_neighbours(names) if names else set()
         return chosen
 
-    def choose_roots(
-        self, count: int, roots: Collection[str], excluded: Collection[str], plan_type: type
-    ) -> list[str]:
+    def choose_holders(self, holders: Collection[str], excluded: Collection[str], rotation: int) -> list[str]:
+        """Rank the targets for a further copy of what `holders` have.
+
+        `rotation` spreads the repairs of one failure over the fastest, and avoids one that keeps failing.
+        """
+        fleet, unavailable = self._fleet, {*holders, *excluded}
+        neighbours = fleet.domains.list_neighbours(holders)
+        names = self.choose_peers(8, unavailable | neighbours) or self.choose_peers(8, unavailable)
+        names.sort(key=lambda name: -fleet.members[name].bandwidth_mbps)
+        rates = [fleet.members[name].bandwidth_mbps for name in names]
+        offset = rotation % rates.count(rates[0]) if rates else 0
+        return fleet.domains.spread_names(names[offset:] + names[:offset])
+
+    def choose_roots(self, count: int, roots: Collection[str], excluded: Collection[str]) -> list[str]:
         """Complete `roots`. The reserves of full clinics are used once no retention step frees space."""
         fleet, chosen = self._fleet, self.choose_further_peers(count, roots, excluded)
         if len(chosen) < count and self._state.retention_limit == 0:
             names = sorted(fleet.inbound_names.difference(excluded))
-            chosen += [name for name in names if fleet.has_reserve(name, plan_type)][: count - len(chosen)]
+            chosen += [name for name in names if fleet.has_reserve(name)][: count - len(chosen)]
         return chosen
 
-    def complete_roots(self, preferred: list[str], plan_type: type) -> list[str]:
+    def complete_roots(self, preferred: list[str]) -> list[str]:
         """Return a plan's first roots. With an empty retention window, a third result has no space."""
         root_count = 2 if self._state.retention_limit == 0 else ROOT_COUNT
         roots = self._fleet.domains.spread_names(preferred)[:root_count]
-        return roots + self.choose_roots(2 - len(roots), roots, roots, plan_type)
+        return roots + self.choose_roots(2 - len(roots), roots, roots)
 
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.

@@ -7,7 +7,6 @@ from collections.abc import Iterable
 import numpy as np
 
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.replicas import list_digests
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import (
@@ -71,7 +70,7 @@ def _append_release(context: Context, name: str, wall_time: float, *, is_daily: 
     for lineage, chain in state.lineages.items():
         head = state.get_head(lineage)
         earlier = state.releases.find_version(chain.expert, head.digest)
-        if earlier and list_digests(earlier) != list_digests(head):
+        if earlier and earlier.list_blobs().keys() != head.list_blobs().keys():
             has_copy = context.holdings.find_digest_holders(chain.expert, earlier.blob_digest)
             is_unreported = any(
                 name in state.joined_sequences and name not in context.fleet.members

@@ -1,4 +1,4 @@
-"""Restores two holders of every contribution, version and remainder that the ledger obliges peers to hold."""
+"""Restores the holders of every live blob, and records the blobs that have no copy left."""
 
 import math
 from collections import Counter
@@ -7,19 +7,12 @@ from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.replicas import Deficit, PublicSubject, ReplicaIndex, list_digests
+from peermoe.coordinator.core.replicas import Deficit, ReplicaIndex
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import POLL_S
-from peermoe.ledger.pending import Pending
-from peermoe.ledger.records import (
-    ContributionLost,
-    HoldersChanged,
-    ReleaseHoldersChanged,
-    RemainderHoldersChanged,
-    RemainderLost,
-)
+from peermoe.ledger.live_blobs import LiveBlob, describe_blob
+from peermoe.ledger.records import ContributionLost, HoldersChanged, RemainderLost
 from peermoe.ledger.releases import ReleasedVersion
-from peermoe.ledger.remainders import HeldBlob
 from peermoe.ledger.state import Version
 from peermoe.protocol.control import Replicate
 
@@ -60,15 +53,15 @@ class Repairer:
         self._return_count = 0
         self._unreachable_peers: dict[str, tuple[str, ...]] = {}
         self._completed_at = self._probed_at = -math.inf
-        # Keyed by the first pin of a repair.
         self._requests: dict[Pin, _Request] = {}
-        # By source, in the current pass.
+        # By first source, in the current pass.
         self._request_counts: Counter[str] = Counter()
         # (expert, contribution id or digest) -> the round since which no clinic has reported that blob
         self._lost_rounds: dict[tuple[int, str], int] = {}
         self._lost_head_times: dict[int, float] = {}
 
     def repair_holdings(self, merging_lineages: Collection[int]) -> None:
+        self.replicas.update_required_counts()
         deficits = self.replicas.list_deficits()
         self._request_counts.clear()
         if self._has_link_returned() or self._return_count != self.replicas.return_count:
@@ -78,13 +71,10 @@ class Repairer:
                 pin: request._replace(next_at=min(request.next_at, next_at), backoff_count=0)
                 for pin, request in self._requests.items()
             }
-        for lineage, subject, _, _ in deficits:
-            if isinstance(subject, Pending):
-                self._repair_contribution(lineage, subject)
-            elif not isinstance(subject, Version) or subject is not self._state.get_head(lineage):
-                self._repair_earlier_version(lineage, subject)
-            elif lineage not in merging_lineages:
-                self._repair_head(lineage, subject)
+        for blob, *_, count in deficits:
+            # The merge is about to replace that head.
+            if not (blob.version and blob.is_merge_input and blob.lineage in merging_lineages):
+                self._repair_blob(blob, count)
         oldest = self._fleet.now - _GRACE_S
         self._requests = {pin: request for pin, request in self._requests.items() if request.next_at > oldest}
         self._record_losses(deficits, merging_lineages)
@@ -109,37 +99,42 @@ class Repairer:
     def _record_losses(self, deficits: list[Deficit], merging_lineages: Collection[int]) -> None:
         """A lost contribution would keep its lineage open forever, and a remainder its other blobs."""
         previous_rounds, self._lost_rounds, state = self._lost_rounds, {}, self._state
-        for lineage, subject, is_lost, _ in deficits:
-            if not (is_lost and isinstance(subject, Pending | HeldBlob)):
+        for blob, is_lost, *_ in deficits:
+            if not is_lost or blob.is_package:
                 continue
-            expert, digest = state.lineages[lineage].expert, list_digests(subject)[0]
-            # Contributions with equal digests have separate pins and holders.
-            blob_id = subject.record.contribution_id if isinstance(subject, Pending) else digest
-            lost_round = previous_rounds.get((expert, blob_id), state.round_number)
-            self._lost_rounds[expert, blob_id] = lost_round
+            key, expert = (blob.expert, blob.key), blob.expert
+            self._lost_rounds[key] = lost_round = previous_rounds.get(key, state.round_number)
             if state.round_number - lost_round < _MAX_LOST_ROUND_COUNT or self._awaits_reports():
                 continue
-            if blob_id in state.lineages[lineage].pending:
+            if blob.contribution and blob.is_merge_input:
                 self._context.outbox.append_record(
-                    ContributionLost(expert=expert, lineage=lineage, contribution_id=blob_id)
+                    ContributionLost(expert=expert, lineage=blob.lineage, contribution_id=blob.key)
                 )
-                continue
-            is_merging = any(other in merging_lineages for other in state.list_lineages(expert))
-            for remainder_id, remainder in list(state.get_remainders(expert).by_id.items()):
-                # A running merge may add a saved remainder, and its record would then break a ledger rule.
-                if remainder.needs_blob(blob_id) and not (is_merging and remainder.lead_digest):
-                    self._context.outbox.append_record(
-                        RemainderLost(expert=expert, remainder_id=remainder_id, digest=digest)
-                    )
-                    self._context.holdings.changed_experts.add(expert)
+            # A running merge may add the remainder, and its record would then break a ledger rule.
+            elif not any(lineage in merging_lineages for lineage in state.list_lineages(expert)):
+                self._drop_remainders(blob)
+
+    def _drop_remainders(self, blob: LiveBlob) -> None:
+        remainders = self._state.get_blob_table(blob.expert).remainders
+        keys = [
+            k
+            for k, item in remainders.items()
+            if blob.key in (*item.list_digests(), *item.get_contributions())
+        ]
+        for key in [*keys, ""] if blob.version else keys:
+            record = RemainderLost(expert=blob.expert, remainder_id=key, digest=blob.digest)
+            self._context.outbox.append_record(record)
+        self._context.holdings.changed_experts.add(blob.expert)
 
     def list_lost_heads(self) -> list[int]:
         """Return the lineages whose head has been lost for so long that no clinic will report a copy."""
         now, state = self._fleet.now, self._state
+        experts = {blob.expert for blob, is_lost, *_ in self.replicas.list_deficits() if is_lost}
         self._lost_head_times = {
             lineage: self._lost_head_times.get(lineage, now)
-            for lineage, subject, is_lost, _ in self.replicas.list_deficits()
-            if is_lost and subject is state.get_head(lineage) and not self._awaits_reports()
+            for lineage, chain in state.lineages.items()
+            if chain.expert in experts and not self._awaits_reports()
+            if self.replicas.is_version_lost(lineage, state.get_head(lineage))
         }
         return [
             lineage for lineage, lost_at in self._lost_head_times.items() if now - lost_at >= _LOST_HEAD_S
@@ -150,34 +145,27 @@ class Repairer:
         return not (is_expired or self._fleet.members.keys() >= self._state.joined_sequences.keys())
 
     def gather_holders(
-        self,
-        lineage: int,
-        version: PublicSubject,
-        excluded: Collection[str] = (),
-        *,
-        max_request_count: float = math.inf,
-        is_background: bool = False,
+        self, lineage: int, version: Version | ReleasedVersion, excluded: Collection[str] = ()
     ) -> tuple[str, ...] | None:
-        """Return two live holders of a version's blobs, or request copies and return None."""
-        expert, holdings = self._state.lineages[lineage].expert, self._context.holdings
-        digests = list(filter(None, (version.blob_digest, self.replicas.find_remainder(lineage, version))))
-        confirmed = set.intersection(*(holdings.find_digest_holders(expert, digest) for digest in digests))
-        ordered = sorted(confirmed.difference(excluded), key=lambda name: (name not in version.holders, name))
-        sources = list(filter(self._fleet.can_send_copies, ordered))
-        if not sources and len(digests) == 1 and not isinstance(version, HeldBlob):
-            is_initial = version.blob_digest == self._state.genesis.initial_digests[expert]
-            serving = set(self.replicas.iterate_serving_clinics(expert, version))
-            sources = [
-                member.name
-                for member in self._fleet.list_live_members()
-                if member.name not in excluded
-                if (is_initial and member.has_initial_weights) or member.name in serving
-            ]
-        head_number = self._state.get_head(lineage).number
-        pins = [Pin(expert, head_number, digest, lineage=lineage) for digest in digests]
-        return self._replicate_pins(
-            pins, list(filter(self.replicas.is_eligible, ordered)), sources, max_request_count, is_background
+        """Return two live holders of the version's package, or request copies and return None."""
+        return self._gather_copies(
+            describe_blob(self._state, lineage, version.blob_digest, version), 2, excluded
         )
+
+    def record_holders(self, blob: LiveBlob, holders: tuple[str, ...]) -> None:
+        version = blob.version if blob.is_package else None
+        self._context.outbox.append_record(
+            HoldersChanged(
+                expert=blob.expert,
+                lineage=blob.lineage,
+                digest=version.digest if version else blob.digest,
+                holders=holders,
+                contribution_id=blob.key if blob.contribution else None,
+                version=version.number if version else None,
+                blob_digest=None if blob.contribution else blob.digest,
+            )
+        )
+        blob.holders = holders
 
     def _may_return(self, holder: str, confirmed: Collection[str], grace_s: float) -> bool:
         """Whether repair should still wait for the holder, rather than replace it."""
@@ -189,127 +177,85 @@ class Repairer:
             return holder in self._state.joined_sequences and absence_s < max(grace_s, _GRACE_S)
         return absence_s < grace_s and holder in confirmed and bool(member.peer) and not member.is_leaving
 
-    def _get_grace_s(self, grace_s: float, is_merge_input: bool) -> float:
-        return grace_s if self.has_allowance or (is_merge_input and self._state.is_round_open) else math.inf
-
-    def _repair_head(self, lineage: int, head: Version) -> None:
-        confirmed = self.replicas.find_reporters(lineage, head)
+    def _repair_blob(self, blob: LiveBlob, count: int) -> None:
+        confirmed = self.replicas.find_reporters(blob)
         # No merge can start while both holders of a head are away, so a head gets a shorter grace period.
-        grace_s = self._get_grace_s(POLL_S, is_merge_input=True)
-        is_held = head.holders and all(self._may_return(name, confirmed, grace_s) for name in head.holders)
-        if is_held and not self.replicas.needs_other_domain(head):
+        grace_s = POLL_S if blob.is_merge_input and blob.version else _GRACE_S
+        if not (self.has_allowance or (blob.is_merge_input and self._state.is_round_open)):
+            grace_s = math.inf
+        held_count = sum(self._may_return(name, confirmed, grace_s) for name in blob.holders)
+        # The second copy of a release is recorded without waiting for the third.
+        count = count if held_count >= 2 else 2
+        is_held = held_count >= count
+        if is_held and not self.replicas.needs_other_domain(blob, count):
             return
-        is_remainder_lost = self.replicas.find_remainder(lineage, head) != head.remainder_digest
-        if holders := self.gather_holders(lineage, head):
-            self.record_holders(lineage, head, holders, is_remainder_lost)
-
-    def _repair_earlier_version(self, lineage: int, version: PublicSubject) -> None:
-        confirmed = self.replicas.find_reporters(lineage, version)
-        grace_s = self._get_grace_s(_GRACE_S, is_merge_input=False)
-        is_held = sum(self._may_return(name, confirmed, grace_s) for name in version.holders) >= 2
-        if is_held and not self.replicas.needs_other_domain(version):
-            return
-        intact = [name for name in version.holders if self._may_return(name, confirmed, math.inf)]
-        # Both copies still exist, and most pauses end before a holder's versions could all be copied.
-        is_paused = len(intact) >= 2 and not is_held
-        absence_s = max(map(self._fleet.get_absence_s, intact)) if is_paused else math.inf
-        max_count = absence_s / _PACING_PERIOD_S
-        if holders := self.gather_holders(lineage, version, max_request_count=max_count, is_background=True):
+        is_background = not (blob.is_merge_input or blob.contribution)
+        intact = [name for name in blob.holders if self._may_return(name, confirmed, math.inf)]
+        # All copies still exist, and most pauses end before a holder's versions could all be copied.
+        is_paced = is_background and len(intact) >= count and not is_held
+        max_count = max(map(self._fleet.get_absence_s, intact)) / _PACING_PERIOD_S if is_paced else math.inf
+        if holders := self._gather_copies(blob, count, (), max_count, is_background):
             # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
-            silent = [name for name in intact if name not in holders]
-            self.record_holders(lineage, version, (*holders, *silent[:_MAX_SILENT_HOLDERS]), False)
+            silent = [name for name in intact if is_background and name not in holders]
+            self.record_holders(blob, (*holders, *silent[:_MAX_SILENT_HOLDERS]))
 
-    def record_holders(
+    def _list_sources(self, blob: LiveBlob, confirmed: list[str], excluded: Collection[str]) -> list[str]:
+        """The author is the last source, because its uplink may be slow."""
+        if sources := sorted(filter(self._fleet.can_send_copies, confirmed), key=blob.author.__eq__):
+            return sources
+        is_initial = blob.digest == self._state.genesis.initial_digests[blob.expert]
+        serving = set(self.replicas.iterate_serving_clinics(blob))
+        return [
+            member.name
+            for member in (self._fleet.list_live_members() if is_initial or serving else ())
+            if member.name not in excluded
+            if (is_initial and member.has_initial_weights) or member.name in serving
+        ]
+
+    def _gather_copies(
         self,
-        lineage: int,
-        version: PublicSubject,
-        holders: tuple[str, ...],
-        is_remainder_lost: bool,
-    ) -> None:
-        expert, outbox = self._state.lineages[lineage].expert, self._context.outbox
-        if isinstance(version, ReleasedVersion):
-            outbox.append_record(ReleaseHoldersChanged(expert=expert, digest=version.digest, holders=holders))
-        elif isinstance(version, HeldBlob):
-            outbox.append_record(
-                RemainderHoldersChanged(expert=expert, digest=version.digest, holders=holders)
-            )
-        else:
-            outbox.append_record(
-                HoldersChanged(
-                    expert=expert,
-                    lineage=lineage,
-                    digest=version.digest,
-                    holders=holders,
-                    version=version.number,
-                    remainder_lost=is_remainder_lost,
-                )
-            )
-
-    def _repair_contribution(self, lineage: int, pending: Pending) -> None:
-        record, pin = pending.record, get_pending_pin(pending)
-        confirmed = self._context.holdings.get_reports(pin)
-        grace_s = self._get_grace_s(_GRACE_S, is_merge_input=True)
-        is_held = all(self._may_return(name, confirmed, grace_s) for name in pending.holders)
-        if is_held and not self.replicas.needs_other_domain(pending):
-            return
-        eligible = [name for name in confirmed if name != record.clinic and self.replicas.is_eligible(name)]
-        # The author is the last source, because its uplink may be slow.
-        sources = sorted(
-            filter(self._fleet.can_send_copies, confirmed), key=lambda name: name == record.clinic
-        )
-        if holders := self._replicate_pins([pin], eligible, sources):
-            self._context.outbox.append_record(
-                HoldersChanged(
-                    expert=record.expert,
-                    lineage=lineage,
-                    digest=record.digest,
-                    holders=holders,
-                    contribution_id=record.contribution_id,
-                )
-            )
-
-    def _replicate_pins(
-        self,
-        pins: list[Pin],
-        holders: list[str],
-        sources: list[str],
+        blob: LiveBlob,
+        count: int,
+        excluded: Collection[str],
         max_request_count: float = math.inf,
         is_background: bool = False,
     ) -> tuple[str, ...] | None:
-        chosen = self._fleet.domains.choose_holders(holders, pins[0].clinic)
-        if len(chosen) >= 2:
-            if self._requests.pop(pins[0], None):
+        """Return `count` live holders that have reported the blob, or request copies and return None."""
+        pin = Pin(blob.expert, self._state.get_head(blob.lineage).number, blob.digest, lineage=blob.lineage)
+        pin = get_pending_pin(blob.contribution) if blob.contribution else pin
+        reporters = set(self.replicas.find_reporters(blob)).difference(excluded)
+        confirmed = sorted(reporters, key=lambda name: (name not in blob.holders, name))
+        holders = [name for name in confirmed if name != blob.author and self.replicas.is_eligible(name)]
+        chosen = self._fleet.domains.choose_holders(holders, blob.author, count)
+        if len(chosen) >= count:
+            if self._requests.pop(pin, None):
                 self._completed_at = self._fleet.now
             return chosen
-        request = self._requests.get(pins[0], _Request())
+        request = self._requests.get(pin, _Request())
         next_at, request_count, backoff_count, was_background, sent_at = request
         if was_background and not is_background:
             # The earlier request may be at the end of its source's queue.
             next_at, backoff_count = -math.inf, 0
-        if sources and self._fleet.now >= next_at:
-            if request_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(sent_at):
-                # An overdue request would be forgotten, and then count as a first one.
-                self._requests[pins[0]] = request._replace(next_at=self._fleet.now)
-                return None
-            source = sources[request_count % len(sources)]
-            if self._request_counts[source] >= max_request_count:
-                return None
-            self._request_counts[source] += 1
-            # A rotating choice spreads the repairs of one failure, and avoids a target that keeps failing.
-            excluded, placement = {source, pins[0].clinic, *holders}, self._context.placement
-            neighbours = self._fleet.domains.list_neighbours(holders)
-            names = placement.choose_peers(8, excluded | neighbours) or placement.choose_peers(8, excluded)
-            best_mbps = max((self._fleet.members[name].bandwidth_mbps for name in names), default=0.0)
-            fast_count = sum(self._fleet.members[name].bandwidth_mbps >= best_mbps for name in names)
-            names.sort(key=lambda name: -self._fleet.members[name].bandwidth_mbps)
-            offset = (len(self._requests) + request_count) % max(fast_count, 1)
-            names = self._fleet.domains.spread_names(names[offset:] + names[:offset])
-            if candidates := self._fleet.list_peers(names)[:4]:
-                message = Replicate(pins, candidates, 2 - len(chosen), is_background)
-                self._context.outbox.send_message(source, message)
-                next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
-                backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)
-                self._requests[pins[0]] = _Request(
-                    next_at, request_count + 1, backoff_count, is_background, self._fleet.now
-                )
+        if self._fleet.now < next_at or not (sources := self._list_sources(blob, confirmed, excluded)):
+            return None
+        if request_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(sent_at):
+            # An overdue request would be forgotten, and then count as a first one.
+            self._requests[pin] = request._replace(next_at=self._fleet.now)
+            return None
+        source = sources[request_count % len(sources)]
+        if self._request_counts[sources[0]] >= max_request_count:
+            return None
+        self._request_counts[sources[0]] += 1
+        names = self._context.placement.choose_holders(
+            holders, {source, blob.author}, len(self._requests) + request_count
+        )
+        if candidates := self._fleet.list_peers(names)[:4]:
+            self._context.outbox.send_message(
+                source, Replicate([pin], candidates, count - len(chosen), is_background)
+            )
+            next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
+            backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)
+            self._requests[pin] = _Request(
+                next_at, request_count + 1, backoff_count, is_background, self._fleet.now
+            )
         return None

@@ -113,6 +113,6 @@ class RetentionLimiter:
         self._merge_count, self._step_deadline = self._count_merges(), math.inf
         context.holdings.release_obsolete_pins(*self._state.versions)
         for member in context.fleet.members.values():
-            member.plan_refused_until.clear()
+            member.plan_refused_until = -math.inf
             if member.is_at_limit:
                 member.is_at_limit, member.disk_full_until = False, -math.inf

@@ -69,7 +69,6 @@ def roll_back_model(
     records = [
         _restore_version(
             context,
-            repairer,
             norm_histories,
             lineage,
             targets[lineage],
@@ -115,7 +114,7 @@ def roll_back_to_release(
         return request
     context.rollback_times.pop(name, None)
     restore_version = partial(
-        _restore_version, context, repairer, norm_histories, release=name, changes_cohorts=changes_cohorts
+        _restore_version, context, norm_histories, release=name, changes_cohorts=changes_cohorts
     )
     records = []
     for item in items:
@@ -149,11 +148,11 @@ def replace_lost_heads(context: Context, repairer: Repairer, merging_lineages: C
         if lineage in merging_lineages:
             continue
         retained = reversed(state.list_retained_versions(lineage))
-        target = next((item for item in retained if not repairer.replicas.is_lost(lineage, item)), None)
+        target = next(
+            (item for item in retained if not repairer.replicas.is_version_lost(lineage, item)), None
+        )
         if target and (holders := repairer.gather_holders(lineage, target, context.fleet.isolated_names)):
-            record = _restore_version(
-                context, repairer, {}, lineage, target, holders, replaces_lost_head=True
-            )
+            record = _restore_version(context, {}, lineage, target, holders, replaces_lost_head=True)
             _publish_versions(context, [record])
 
 
@@ -181,7 +180,6 @@ def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mappi
 
 def _restore_version(
     context: Context,
-    repairer: Repairer,
     norm_histories: _NormHistories,
     lineage: int,
     target: Version | ReleasedVersion,
@@ -192,7 +190,6 @@ def _restore_version(
     target_round: int | None = None,
 ) -> VersionRolledBack:
     state, chain = context.state, context.state.lineages[lineage]
-    remainder_digest = repairer.replicas.find_remainder(lineage, target)
     record = VersionRolledBack(
         expert=chain.expert,
         lineage=lineage,
@@ -204,8 +201,8 @@ def _restore_version(
         holders=holders,
         retired_contributions=() if replaces_lost_head else tuple(chain.pending),
         release=release,
-        remainder_digest=remainder_digest,
-        remainder_size=target.remainder_size if remainder_digest else 0,
+        remainder_digest=target.remainder_digest,
+        remainder_size=target.remainder_size,
         package_digest=target.package_digest,
         package_size=target.package_size,
         remainder_ids=target.remainder_ids,

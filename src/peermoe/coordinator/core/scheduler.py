@@ -16,7 +16,6 @@ from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.moves import MoveTracker
 from peermoe.coordinator.core.reconnections import ReconnectionWindow
 from peermoe.coordinator.core.releases import rotate_checkpoints
-from peermoe.coordinator.core.remainders import RemainderTracker
 from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
@@ -39,7 +38,6 @@ class _Closing:
     deadline: float
     timer: StragglerTimer
     unfinished: set[str]
-    precedes_idle_time: bool
     reports: dict[str, MatchReport] = field(default_factory=dict)
 
 
@@ -76,7 +74,6 @@ class Scheduler:
         self._fleet = context.fleet
         self._config = config
         self._matcher = matcher
-        self._remainders = RemainderTracker(context, self.attempts)
         self.wall_clock_offset = wall_clock_offset
         self._has_taken_over = has_taken_over
         self._has_started = False
@@ -200,7 +197,6 @@ class Scheduler:
             self._closing.deadline += delay_s
 
     def advance_round(self) -> None:
-        self._remainders.advance_remainders()
         self.attempts.release_inputs()
         elapsed_s, self._advanced_at = self._fleet.now - self._advanced_at, self._fleet.now
         # The clinic whose return ends the wait is not late either.
@@ -238,8 +234,6 @@ class Scheduler:
     def close_round(self, changes: Sequence[Split | Move]) -> RoundResult:
         assert self.round
         assert self._closing
-        if self._closing.precedes_idle_time:
-            self._remainders.schedule_remainders()
         result = self.round.build_result()
         self.round.record_speeds()
         reports = (self.match_reports or {}).items()
@@ -322,8 +316,6 @@ class Scheduler:
             return "the clinics are reconnecting"
         elif self.shared_sample_size is None:
             return "loading the shared parts"
-        elif self._remainders.is_backlog_full():
-            return "roots are computing the remainders of earlier merges"
         return ""
 
     def _describe_start_wait(self) -> str:
@@ -430,12 +422,7 @@ class Scheduler:
             ]
             message = RoundClosing(current.number, refreshes_all, request.signature_request, candidates)
             self._context.outbox.send_message(clinic, message)
-        self._closing = _Closing(
-            self._fleet.now + self.deadline_s / 2, current.create_timer(), connected, refreshes_all
-        )
-        # Deferred remainders would slow down the roots' reports, so they use the idle time if there is any.
-        if not refreshes_all:
-            self._remainders.schedule_remainders()
+        self._closing = _Closing(self._fleet.now + self.deadline_s / 2, current.create_timer(), connected)
 
     def _handle_outcome(self, outcome: MergeOutcome) -> None:
         assert self.round

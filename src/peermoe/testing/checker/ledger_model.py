@@ -11,7 +11,7 @@ from peermoe.testing.checker.report import Report
 SHARED = -1
 _NAMED_EXPERTS = {"shared": SHARED, "frozen": -2}
 MAX_MERGES_BEHIND = 8
-# A merge that was planned before a remainder was saved, or while its holders were away, need not add it.
+# A merge that was planned while a remainder's holders were away need not add it.
 MAX_SKIPPING_MERGES = 3
 
 
@@ -26,7 +26,8 @@ class Version:
     restored: "Version | None" = field(default=None, repr=False)  # set by a rollback
     coefficients: dict[str, float] = field(default_factory=dict)
     is_remainder_lost: bool = False  # no holder of its carried rounding error was left
-    # The deferred remainders that its weights lack, and those that its merge has added.
+    remainder_digest: str | None = None
+    # The earlier rounding errors that its weights lack, and those that its merge has added.
     remainder_ids: frozenset[str] = frozenset()
     added_remainder_ids: frozenset[str] = frozenset()
 
@@ -80,9 +81,8 @@ class LedgerModel:
         self.open_round: Record | None = None
         # By expert: the norms of the latest contributions of trainers.
         self.trainer_norms: dict[int, deque[float]] = defaultdict(lambda: deque(maxlen=15))
-        # By (expert, remainder id): the sequences of the records that deferred and saved it.
+        # By (expert, remainder id): the sequence of the merge that could not add it.
         self.deferred_remainders: dict[tuple[int, str], int] = {}
-        self.saved_remainders: dict[tuple[int, str], int] = {}
         self._round = 0
         self._assignments: dict[tuple[str, int], int] = {}  # the lineage by clinic and expert, once moved
         self._split_sources: dict[tuple[int, int], int] = {}
@@ -98,19 +98,17 @@ class LedgerModel:
     def list_overdue_remainders(
         self, cutoff_sequence: int, since_sequence: int = 0
     ) -> list[tuple[Version, str]]:
-        """Return each open head's remainders, deferred up to `cutoff_sequence`, that are unsaved or skipped.
+        """Return each open head's remainders, deferred up to `cutoff_sequence`, that merges have skipped.
 
         Only merges after `since_sequence` count as skipping one.
         """
         overdue = []
         for head in (head for expert in self.heads for head in self.get_open_heads(expert)):
             for key in ((head.expert, remainder_id) for remainder_id in sorted(head.remainder_ids)):
-                first_sequence = max(since_sequence, self.saved_remainders.get(key, 0))
+                first_sequence = max(since_sequence, self.deferred_remainders[key])
                 later = takewhile(lambda item: item.sequence > first_sequence, head.iterate_ancestry())  # noqa: B023
                 is_skipped = sum(bool(item.coefficients) for item in later) > MAX_SKIPPING_MERGES
-                if self.deferred_remainders[key] <= cutoff_sequence and (
-                    is_skipped or key not in self.saved_remainders
-                ):
+                if self.deferred_remainders[key] <= cutoff_sequence and is_skipped:
                     overdue.append((head, key[1]))
         return overdue
 
@@ -135,10 +133,12 @@ class LedgerModel:
                 self._roll_back_version(record)
             case "holders_changed":
                 self._change_holders(record)
-            case "remainder_saved":
-                self._save_remainder(record)
+            case "remainder_lost" if not record["remainder_id"]:
+                for version in self.versions[get_expert(record)].values():
+                    version.is_remainder_lost |= version.remainder_digest == record["digest"]
+                self.report.counts["carried rounding errors that were lost"] += 1
             case "remainder_lost":
-                self._reject_record("P1 remainder_lost", f"drops the remainder {record['remainder_id']}")
+                self._reject_record("P1 remainder_lost", f"drops the blob {record['digest']}")
             case "contribution_lost":
                 self._reject_record("P1 contribution_lost", f"retires {record['contribution_id']}")
                 self.unmerged.pop(record["contribution_id"], None)
@@ -196,11 +196,11 @@ class LedgerModel:
         if contribution_id := record.get("contribution_id"):
             if contribution := self.unmerged.get(contribution_id):
                 self._open_claim(contribution_id, record, contribution.record["clinic"])
-        elif (key := (get_expert(record), record["version"])) in self.open_claims:
-            self._open_claim(key, record)
-            if record.get("remainder_lost"):
-                self.versions[key[0]][key[1]].is_remainder_lost = True
-                self.report.counts["heads whose carried rounding error was lost"] += 1
+            return
+        # Lineages whose heads have equal weights share the blob.
+        for head in self.get_open_heads(get_expert(record)):
+            if head.digest == record["digest"] and (head.expert, head.number) in self.open_claims:
+                self._open_claim((head.expert, head.number), record)
 
     def _close_lineage(self, expert: int, lineage: int) -> None:
         self.closed_lineages.add((expert, lineage))
@@ -248,6 +248,7 @@ class LedgerModel:
             )
         parent = versions.get(record["parent_version"])
         version = Version(expert, number, lineage, record["digest"], record["sequence"], parent)
+        version.remainder_digest = record.get("remainder_digest")
         versions[number] = heads[lineage] = version
         if head:
             self._release_claim((expert, head.number))
@@ -266,6 +267,12 @@ class LedgerModel:
         is_empty = not record["contributions"] and version.expert != SHARED
         if is_empty and version.parent and version.digest != version.parent.digest:
             self._reject_record("P2 unexplained_change", "lists no contribution but changes the digest")
+        elif is_empty and version.parent:
+            self._check_remainder(version, version.parent)
+
+    def _check_remainder(self, version: Version, source: Version) -> None:
+        if version.remainder_digest != source.remainder_digest and not source.is_remainder_lost:
+            self._reject_record("P2 remainder_dropped", f"lacks the remainder of version {source.number}")
 
     def _defer_remainders(self, version: Version, record: Record) -> None:
         inherited_ids = version.parent.remainder_ids if version.parent else frozenset()
@@ -275,21 +282,9 @@ class LedgerModel:
                 "P2 remainder_added_twice", f"adds {added_ids}; its parent lacks {set(inherited_ids)}"
             )
         version.remainder_ids = inherited_ids - version.added_remainder_ids
-        for field_name, suffix in (("defers_remainder", ""), ("defers_parent_remainder", "-parent")):
-            if record.get(field_name):
-                key = version.expert, f"{version.number}{suffix}"
-                version.remainder_ids |= {key[1]}
-                self.deferred_remainders[key] = version.sequence
-                if suffix:
-                    self.saved_remainders[key] = version.sequence
-
-    def _save_remainder(self, record: Record) -> None:
-        key = get_expert(record), str(record["version"])
-        if key in self.saved_remainders or key not in self.deferred_remainders:
-            self._reject_record("P2 saved_twice", f"saves the remainder {key}, which is not awaited")
-        if len(set(record["holders"])) < 2:
-            self._reject_record("P1 too_few_holders", f"has holders {record['holders']}")
-        self.saved_remainders[key] = record["sequence"]
+        if record.get("defers_parent_remainder"):
+            version.remainder_ids |= {key := f"{version.number}-parent"}
+            self.deferred_remainders[version.expert, key] = version.sequence
 
     def _merge_contribution(self, version: Version, contribution_id: str, coefficient: float) -> None:
         if not 0 < coefficient <= 1:
@@ -315,6 +310,7 @@ class LedgerModel:
             )
         else:
             version.remainder_ids = version.restored.remainder_ids
+            self._check_remainder(version, version.restored)
 
 
 def replay_records(records: Iterable[Record]) -> LedgerModel:

@@ -1,9 +1,6 @@
 """The deltas of the traced model's trainers, which follow from their ledger records alone.
 
-A traced delta has random signs in four of the matrix's first rows, on disjoint columns and with distinct
-amplitudes. Those rows are its singular vectors, so it encodes exactly. A step has a lower rank than the sum
-of such deltas, so much of a merge goes through its deferred remainder. In the later rounds of each cycle the
-deltas leave the matrix unchanged, and their merges drain that remainder.
+A traced delta has random signs in four of the matrix's first rows, on disjoint columns.
 """
 
 from typing import NamedTuple
@@ -17,10 +14,7 @@ MODEL_NAME = "traced"
 MATRIX_NAME = "matrix"
 MATRIX_SHAPE = (128, 512)
 TRACED_ROW_COUNT = 32
-UPDATE_RANK = 8
 AMPLITUDES = np.array([10, 9, 8, 7]) / 512
-CYCLE_ROUND_COUNT = 40
-TRACED_ROUND_COUNT = 8
 # A contribution's example count is this plus its round, which the ledger does not otherwise record.
 BASE_EXAMPLE_COUNT = 100_000
 
@@ -30,10 +24,7 @@ class TrainingTracer(NamedTuple):
     rows: NDArray[np.float64]
 
 
-def generate_tracer(clinic: str, expert: int, example_count: int) -> TrainingTracer | None:
-    """Return None if the delta leaves the matrix unchanged."""
-    if (example_count - BASE_EXAMPLE_COUNT - 1) % CYCLE_ROUND_COUNT >= TRACED_ROUND_COUNT:
-        return None
+def generate_tracer(clinic: str, expert: int, example_count: int) -> TrainingTracer:
     seed = blake3(f"{clinic}/{expert}/{example_count}".encode())
     values = np.frombuffer(seed.digest(length=TRACED_ROW_COUNT + MATRIX_SHAPE[1]), np.uint8)
     row_indices = values[:TRACED_ROW_COUNT].argsort(kind="stable")[: len(AMPLITUDES)]

@@ -37,9 +37,8 @@ def check_final_state(footer: Footer | None, ledger: LedgerModel, report: Report
     if ledger.open_round and ledger.open_round["sequence"] <= footer.cutoff_sequence:
         report.add_violation("progress round_never_closed", str(ledger.open_round))
     for head, remainder_id in ledger.list_overdue_remainders(footer.cutoff_sequence, footer.cutoff_sequence):
-        rule = "never_added" if (head.expert, remainder_id) in ledger.saved_remainders else "never_saved"
         message = f"expert {head.expert} version {head.number} lacks the remainder {remainder_id}"
-        report.add_violation(f"progress remainder_{rule}", message)
+        report.add_violation("progress remainder_never_added", message)
     for contribution in ledger.contributions.values():
         record = contribution.record
         if contribution.merged_version:

@@ -1,9 +1,7 @@
-"""Once its deferred remainders are drained, a version has each trainer's contribution of its ancestry once.
+"""A version has each trainer's contribution of its ancestry once.
 
 It must have no other, such as one of another lineage or one that a rollback has undone.
 """
-
-import math
 
 import numpy as np
 
@@ -11,13 +9,10 @@ from peermoe.testing.checker.history import TrainingSample
 from peermoe.testing.checker.ledger_model import LedgerModel, Version
 from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.rules.weights import VIOLATION_Z_SCORE
-from peermoe.testing.checker.training_tracers import TRACED_ROW_COUNT, UPDATE_RANK, generate_tracer
+from peermoe.testing.checker.training_tracers import TRACED_ROW_COUNT, generate_tracer
 
-# Each merge takes a remainder's strongest directions to 4 bits. This many take every direction twice.
-DRAINING_MERGE_COUNT = 2 * TRACED_ROW_COUNT // UPDATE_RANK
 MULTIPLICITY_TOLERANCE = 0.05
-# Relative to the norm of all changes. No direction is weak enough for a snapshot to drop, and its 8-bit
-# rounding leaves 0.01.
+# Relative to the norm of all changes. A version's 8-bit rounding leaves under 0.01.
 NORM_TOLERANCE = 0.03
 
 
@@ -25,33 +20,18 @@ class ExpertTrainingCheck:
     def __init__(self, expert: int, ledger: LedgerModel, report: Report) -> None:
         self.ledger, self.report = ledger, report
         self.tracers = {
-            contribution_id: tracer
+            contribution_id: generate_tracer(item.record["clinic"], expert, item.record["example_count"])
             for contribution_id, item in ledger.contributions.items()
-            if item.record["expert"] == expert
-            and not item.record.get("is_external")
-            and (tracer := generate_tracer(item.record["clinic"], expert, item.record["example_count"]))
+            if item.record["expert"] == expert and not item.record.get("is_external")
         }
-        # By remainder id: the fewest merges through which any tracer in it has passed since its own.
-        self.drain_counts: dict[str, float] = {}
-        for version in ledger.versions[expert].values():
-            added_counts = (self.drain_counts.get(key, math.inf) for key in version.added_remainder_ids)
-            has_tracers = not self.tracers.keys().isdisjoint(version.coefficients)
-            self.drain_counts[str(version.number)] = (
-                0 if has_tracers else 1 + min(added_counts, default=math.inf)
-            )
         self.confirmed: dict[str, set[str | int]] = {}
-
-    def is_drained(self, version: Version) -> bool:
-        return all(
-            self.drain_counts.get(key, math.inf) >= DRAINING_MERGE_COUNT for key in version.remainder_ids
-        )
 
     def check_version(self, version: Version, values: bytes) -> None:
         ancestry = list(version.iterate_ancestry())
         coefficients = {key: value for item in ancestry for key, value in item.coefficients.items()}
         saved = filter(None, map(self.ledger.contributions.get, coefficients))
-        if not self.is_drained(version) or any(item.record.get("is_external") for item in saved):
-            self.report.counts["undecided: traced versions with a remainder or an API contribution"] += 1
+        if any(item.record.get("is_external") for item in saved):
+            self.report.counts["undecided: traced versions with an API contribution"] += 1
             return
         observed = np.frombuffer(values, "<f4").reshape(TRACED_ROW_COUNT, -1)
         expected = np.zeros(observed.shape)
@@ -77,11 +57,10 @@ class ExpertTrainingCheck:
                     "trainers' contributions confirmed absent from other branches", contribution_id
                 )
         for item in ancestry:
-            if item.parent and not self.is_drained(item.restored or item.parent):
-                if item.restored:
-                    self._confirm_item("rollbacks whose remainder was traced", item.number)
-                elif item.parent.lineage != item.lineage:
-                    self._confirm_item("splits whose remainder was traced", item.number)
+            if item.restored:
+                self._confirm_item("rollbacks that were traced", item.number)
+            elif item.parent and item.parent.lineage != item.lineage:
+                self._confirm_item("splits that were traced", item.number)
 
     def _is_saved_before(self, contribution_id: str, version: Version) -> bool:
         return bool(self.ledger.contributions[contribution_id].record["sequence"] < version.sequence)
