@@ -74,7 +74,9 @@ def provision_network(
     for name in names:
         issue_credentials(name, CLINIC_ROLE)
     issue_credentials(COORDINATOR_NAME, COORDINATOR_ROLE)
-    witnesses = {name: issue_credentials(name, WITNESS_ROLE) for name in list_witness_names(clinic_count)}
+    witnesses = {
+        name: issue_credentials(name, WITNESS_ROLE) for name in list_witness_names(min(clinic_count, 5))
+    }
     genesis = create_genesis(secrets.token_hex(8), DEPLOYED_SETTINGS if is_deployed else SETTINGS, witnesses)
     write_genesis(files.genesis_file, genesis)
     files.token_file.write_text(secrets.token_hex(16))

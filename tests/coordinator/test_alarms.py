@@ -1,11 +1,10 @@
 """The alarm for too few holders."""
 
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
-from peermoe.coordinator.dashboard.alarms import describe_alarm, list_domain_warnings, list_warnings
+from peermoe.coordinator.dashboard.alarms import describe_alarm, list_warnings
 
 
 @pytest.mark.parametrize(
@@ -23,22 +22,3 @@ def test_an_inbound_author_needs_two_other_holders(inbound_count, outbound_count
     )
     assert describe_alarm(status, (), {}, True, ()).startswith("Training has stopped") == has_alarm
     assert any("accept connections" in text for text in list_warnings(status, (), {})) == has_warning
-
-
-@pytest.mark.parametrize(
-    ("domains", "expected"),
-    [
-        ("abcde", []),
-        ([None] * 5, []),
-        ("aabcd", ["a would prevent a takeover"]),
-        ("aaabc", ["a would stop the ledger"]),
-        ("aaaaa", ["a would destroy saved work"]),
-    ],
-)
-def test_warning_names_each_domain_whose_loss_exceeds_one_failure(domains, expected):
-    clinics = [
-        SimpleNamespace(name=str(index), domain=domain, inbound=True, state="live")
-        for index, domain in enumerate(domains)
-    ]
-    warnings = list_domain_warnings(clinics, {f"witness-{item.name}": item.name for item in clinics}, 5)
-    assert [text.partition("domain ")[2].partition(",")[0] for text in warnings] == expected

@@ -9,13 +9,14 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.batch import create_genesis_batch, encode_payload
 from peermoe.ledger.delta_history import format_digest_key
 from peermoe.ledger.log import BatchLog
+from peermoe.ledger.membership import Membership
 from peermoe.ledger.replication import Replication
 from peermoe.runtime.tasks import TaskOwner
 from tests.ledger.builders import build_commit, build_save, create_genesis, create_joined_state
 
 GENESIS = create_genesis_batch(create_genesis())
 SAVE = build_save(create_joined_state())
-SAVE_BATCH = Replication(["w1"], 1, "nonce", [GENESIS]).append_batch(encode_payload([SAVE]), 2)
+SAVE_BATCH = Replication(Membership(("w1",)), 1, "nonce", [GENESIS]).append_batch(encode_payload([SAVE]), 2)
 
 
 @pytest.fixture
@@ -93,7 +94,9 @@ async def test_index_of_release_0_2_0_gains_the_version_digests(archive, tmp_pat
     state = create_joined_state()
     state.apply_record(SAVE)
     commit = build_commit(state)
-    batch = Replication(["w1"], 1, "nonce", [GENESIS]).append_batch(encode_payload([SAVE, commit]), 3)
+    batch = Replication(Membership(("w1",)), 1, "nonce", [GENESIS]).append_batch(
+        encode_payload([SAVE, commit]), 3
+    )
     key = format_digest_key(0, commit.digest)
     with mock.patch("peermoe.coordinator.save_index.list_lookup_keys", return_value=[]):
         archive.add_batch(batch, batch.decode_records())

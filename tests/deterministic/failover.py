@@ -1,6 +1,6 @@
 """The schedule's actions and rules for automatic failover. Each starts without other faults."""
 
-from peermoe.ledger.recovery import count_majority
+from peermoe.ledger.membership import count_majority
 
 # From the fault until the standby has committed, and has a session with every clinic.
 MAX_TAKEOVER_S = 2.5

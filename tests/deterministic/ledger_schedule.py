@@ -62,8 +62,6 @@ class Coordinator:
     """Drives the state machines as LedgerDriver does: one call at a time to each witness."""
 
     def __init__(self, schedule, local_tail, reachable):
-        nonce = f"nonce-{schedule.counts['coordinators']}"
-        self.machine = Recovery(schedule.witnesses, local_tail, nonce, schedule.page_bytes)
         self.local_tail = local_tail
         self.reachable = reachable
         self.calls = {}
@@ -71,6 +69,13 @@ class Coordinator:
         self.state = None
         self.unacknowledged = []
         self._schedule = schedule
+        self.start_recovery(replay_batches(local_tail).membership, is_current=False)
+
+    def start_recovery(self, membership, is_current):
+        self._schedule.counts["recoveries"] += 1
+        nonce = f"nonce-{self._schedule.counts['recoveries']}"
+        self.machine = Recovery(membership, self.local_tail, nonce, self._schedule.page_bytes)
+        self.machine.is_membership_current = is_current
 
     def start_call(self, name):
         if name not in self.calls and (request := self.machine.get_request(name)):
@@ -93,9 +98,14 @@ class Coordinator:
         machine = self.machine
         if isinstance(machine, Recovery):
             if machine.adopted is not None:
-                self.state, self.unacknowledged = replay_batches(machine.adopted), list(machine.adopted)
+                state = replay_batches(machine.adopted)
+                if not machine.is_valid_for(state.membership):
+                    self._schedule.counts["stale_memberships"] += 1
+                    self.start_recovery(state.membership, is_current=True)
+                    return
+                self.state, self.unacknowledged = state, list(machine.adopted)
                 self.machine = Replication(
-                    self._schedule.witnesses,
+                    state.membership,
                     machine.epoch,
                     machine.nonce,
                     machine.adopted,
@@ -110,6 +120,7 @@ class Coordinator:
 
     def append_record(self, record, takes_snapshot=False):
         sequence = self.state.apply_record(record)
+        self.machine.membership = self.state.membership
         self.unacknowledged.append(self.machine.append_batch(encode_payload([record]), sequence))
         if takes_snapshot:
             snapshot = self.machine.append_batch(encode_payload(self.state), sequence, is_snapshot=True)

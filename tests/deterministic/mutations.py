@@ -32,14 +32,8 @@ def _start_with_full_bucket(original, dialer, endpoint):
     dialer.limiter.charge_bytes(-11_000)
 
 
-def _lower_promise_quorum(original, recovery, *arguments):
-    original(recovery, *arguments)
-    recovery.quorum -= 1
-
-
-def _lower_commit_quorum(original, replication, *arguments):
-    original(replication, *arguments)
-    replication._majority -= 1
+def _lower_quorum(original, witness_count):
+    return original(witness_count) - 1
 
 
 def _accept_lower_epoch(original, witness, request):
@@ -127,11 +121,9 @@ _WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
 _CORE = "peermoe.coordinator.core"
 MUTATIONS = {
     "majority-promise": Mutation(
-        "system", "peermoe.ledger.recovery.Recovery.__init__", _lower_promise_quorum, ("wipe_witnesses",)
+        "system", "peermoe.ledger.recovery.count_recovery_quorum", _lower_quorum, ("wipe_witnesses",)
     ),
-    "minority-commit": Mutation(
-        "ledger", "peermoe.ledger.replication.Replication.__init__", _lower_commit_quorum
-    ),
+    "minority-commit": Mutation("ledger", "peermoe.ledger.replication.count_majority", _lower_quorum),
     "no-fencing": Mutation("ledger", "peermoe.ledger.witness.Witness.handle_request", _accept_lower_epoch),
     "empty-witness-votes": Mutation(
         "system", "peermoe.ledger.witness.Witness.handle_request", _vote_while_empty, ("wipe_witnesses",)
@@ -244,6 +236,13 @@ MUTATIONS = {
     ),
 }
 MUTATIONS |= {name: Mutation("operator", edit.target, edit) for name, edit in JOURNALLED_BUGS.items()}
+# Only the schedules of `test_witness_addition.py` add witnesses.
+ADDITION_MUTATIONS = {
+    "stale-membership": Mutation("ledger", "peermoe.ledger.recovery.Recovery.is_valid_for", lambda *_: True),
+    "no-joint-quorums": Mutation(
+        "ledger", "peermoe.ledger.state.Membership", lambda original, names, _: original(names)
+    ),
+}
 # The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
 # product can make one stale, which only costs time.
 EXPOSING_SEEDS = {
@@ -258,7 +257,7 @@ EXPOSING_SEEDS = {
 def apply_mutation(name: str | None) -> contextlib.AbstractContextManager:
     if name is None:
         return contextlib.nullcontext()
-    mutation = MUTATIONS[name]
+    mutation = (MUTATIONS | ADDITION_MUTATIONS)[name]
     original = pkgutil.resolve_name(mutation.target)
 
     @functools.wraps(original)

@@ -20,6 +20,7 @@ from peermoe.enrolment.genesis import write_genesis
 from peermoe.ledger import records
 from peermoe.ledger.batch import create_genesis_batch, encode_payload
 from peermoe.ledger.log import LOG_SCHEMA
+from peermoe.ledger.membership import Membership
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import create_state
 from peermoe.ledger.witness import Append, Promise, Witness
@@ -68,7 +69,7 @@ def iterate_records(state):
 def create_batches(genesis):
     """Return the genesis batch, a batch of records, a snapshot, and one more batch."""
     state, batches = create_state(genesis), [create_genesis_batch(genesis)]
-    replication = Replication(genesis.witnesses, 1, "nonce", batches)
+    replication = Replication(Membership(tuple(genesis.witnesses)), 1, "nonce", batches)
     applied = [record for record in iterate_records(state) if state.apply_record(record)]
     batches.append(replication.append_batch(encode_payload(applied), state.sequence))
     batches.append(replication.append_batch(encode_payload(state), state.sequence, is_snapshot=True))

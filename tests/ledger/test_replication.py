@@ -12,6 +12,7 @@ from peermoe.coordinator.archive import Archive
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.lease import LeaseView
 from peermoe.ledger.log import LOG_SCHEMA
+from peermoe.ledger.membership import Membership
 from peermoe.ledger.records import ClinicJoined, EpochStarted
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.replication import Replication
@@ -21,6 +22,7 @@ from tests.ledger.builders import create_genesis
 
 NO_LEADER_VIEW = msgspec.msgpack.encode(LeaseView())
 NAMES = ("a", "b", "c", "d", "e")
+MEMBERSHIP = Membership(tuple(NAMES))
 GENESIS = create_genesis_batch(create_genesis(NAMES))
 
 
@@ -55,9 +57,9 @@ def exchange_requests(machine, witnesses, names):
 
 class Writer:
     def __init__(self, witnesses, names=NAMES):
-        recovery = exchange_requests(Recovery(NAMES, [GENESIS], str(id(self))), witnesses, names)
+        recovery = exchange_requests(Recovery(MEMBERSHIP, [GENESIS], str(id(self))), witnesses, names)
         self.state = replay_batches(recovery.adopted)
-        self.replication = Replication(NAMES, recovery.epoch, recovery.nonce, recovery.adopted)
+        self.replication = Replication(MEMBERSHIP, recovery.epoch, recovery.nonce, recovery.adopted)
         self.batches = list(recovery.adopted)
         self._witnesses = witnesses
         self.append_record(EpochStarted(epoch=recovery.epoch))
@@ -120,7 +122,7 @@ def test_witness_accepts_only_a_chain_that_extends_its_log(witnesses):
 
 
 def test_commit_needs_a_majority_and_recovery_one_more(witnesses):
-    assert exchange_requests(Recovery(NAMES, [GENESIS], "x"), witnesses, "abc").adopted is None
+    assert exchange_requests(Recovery(MEMBERSHIP, [GENESIS], "x"), witnesses, "abc").adopted is None
     writer = Writer(witnesses, "abcd")
     assert not writer.commit_join("x", "ab")
     assert writer.replicate_log("abc")
@@ -134,7 +136,7 @@ def test_record_survives_an_old_disk_an_absent_one_and_the_coordinator_disk(witn
 
 
 def start_recovery(witnesses, names):
-    return exchange_requests(Recovery(NAMES, [GENESIS], "x"), witnesses, names)
+    return exchange_requests(Recovery(MEMBERSHIP, [GENESIS], "x"), witnesses, names)
 
 
 @pytest.mark.parametrize("create_second", [create_empty_witness, create_witness], ids=["empty", "old"])
@@ -188,7 +190,7 @@ def test_recovery_reads_only_the_batches_that_the_local_copy_lacks(witnesses):
     writer = Writer(witnesses)
     for clinic in "xyz":
         writer.commit_join(clinic, NAMES)
-    recovery, read_count = Recovery(NAMES, writer.batches[:-1], "x"), 0
+    recovery, read_count = Recovery(MEMBERSHIP, writer.batches[:-1], "x"), 0
     while recovery.adopted is None:
         for name in NAMES:
             if request := recovery.get_request(name):

@@ -22,6 +22,7 @@ from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch, compress_content, create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.columns import decode_columns, encode_columns
+from peermoe.ledger.membership import Membership
 from peermoe.ledger.records import EpochStarted
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.segment import decode_segment, encode_segment
@@ -98,7 +99,7 @@ def test_segment_takes_under_47_bytes_a_contribution_and_passes_the_audit():
 
 
 def test_segment_keeps_equal_values_with_different_bytes():
-    batch = Replication(["w"], 1, "", [create_genesis_batch(GENESIS)]).append_batch(
+    batch = Replication(Membership(("w",)), 1, "", [create_genesis_batch(GENESIS)]).append_batch(
         compress_content(msgspec.msgpack.encode([0.0, -0.0, math.nan] * 20)), 1
     )
     assert decode_segment(encode_segment([batch])) == [batch]

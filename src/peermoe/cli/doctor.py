@@ -179,6 +179,18 @@ def _check_status(config: ClinicConfig | CoordinatorConfig) -> str:
     return f"running, round {status['round']}"
 
 
+def _check_domains(config: CoordinatorConfig) -> str:
+    try:
+        fleet = create_api(config).request_json("GET", "/v1/fleet?confirm=false")
+    except (InputError, RefusalError):
+        return "not tested, because only the active coordinator knows them"
+    if fleet["domain_warnings"]:
+        raise InputError(" ".join(fleet["domain_warnings"]))
+    if domains := sorted({clinic["domain"] for clinic in fleet["clinics"]} - {None}):
+        return f"the network survives the loss of any one of {', '.join(domains)}"
+    return "none is declared, so each node is its own"
+
+
 def _check_columns(config: ClinicConfig) -> str:
     if not _is_running(config):
         return "not tested, because only a running clinic knows the network's scales"
@@ -306,6 +318,7 @@ def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str
     yield "disk", partial(_check_state_directory, config)
     yield "node", partial(_check_node, config)
     if isinstance(config, CoordinatorConfig):
+        yield "failure domains", partial(_check_domains, config)
         return
     if config.witness:
         yield "witness certificate", partial(_check_credentials, config.witness)

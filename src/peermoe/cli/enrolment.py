@@ -6,6 +6,7 @@ import ipaddress
 import re
 import sys
 from collections.abc import Collection, Sequence
+from itertools import cycle, islice
 from pathlib import Path
 from typing import Annotated
 
@@ -28,13 +29,19 @@ from peermoe.data.table import iterate_rows
 from peermoe.enrolment.authority import check_clinic_name, load_authority
 from peermoe.enrolment.client import NoCoordinatorError
 from peermoe.enrolment.founding import NetworkOptions, initialise_network
-from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
+from peermoe.enrolment.genesis import (
+    ModelSettings,
+    compute_update_layout,
+    count_witnesses,
+    list_witness_names,
+)
 from peermoe.enrolment.invitation import Invitation, create_invitation, encode_token, format_time
 from peermoe.enrolment.joining import SiteOptions, join_network
 from peermoe.enrolment.messages import InvitationRequest
 from peermoe.enrolment.offline_store import OfflineStore
 from peermoe.enrolment.operator_client import commit_invitations
 from peermoe.errors import InputError
+from peermoe.ledger.membership import MAX_WITNESS_COUNT, count_shortfall
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
 from peermoe.model.registry import resolve_factory
@@ -81,11 +88,36 @@ def _check_address(address: str | None) -> str | None:
     return address
 
 
+def _plan_witness_domains(domains: Sequence[str], witness_count: int | None) -> list[str | None]:
+    """Return the domain of each founding witness."""
+    if 0 < len(domains) < 3:
+        raise InputError(f"--domain names {len(domains)}; surviving the loss of a domain needs at least 3")
+    cycled: list[str | None] = [*islice(cycle(domains or [None]), MAX_WITNESS_COUNT)]
+    planned = cycled[: witness_count or count_witnesses(cycled)]
+    if domains and count_shortfall(planned):
+        raise InputError(
+            f"with --witnesses {witness_count}, no standby could take over after the loss of one of "
+            f"{len(domains)} domains; use {count_witnesses(cycled)}"
+        )
+    return planned
+
+
 def create_network(
     directory: DirectoryOption,
     host: Annotated[list[str], typer.Option(help="The coordinator's DNS name or IP. Repeat for standbys.")],
     name: Annotated[str, typer.Option(help="The network's name.")] = "peermoe",
-    witnesses: Annotated[int, typer.Option(help="5, or 3 in a network of under 5 clinics.")] = 5,
+    domain: Annotated[
+        list[str] | None, typer.Option(help="A failure domain, such as a region. Repeat for at least three.")
+    ] = None,
+    witnesses: Annotated[
+        int | None,
+        typer.Option(
+            min=3,
+            max=MAX_WITNESS_COUNT,
+            help="Each needs its own clinic or storage peer.",
+            show_default="5, or 9 with three domains",
+        ),
+    ] = None,
     listen_host: Annotated[
         str | None,
         typer.Option(
@@ -105,7 +137,7 @@ def create_network(
         typer.Option(
             min=3,
             help="The first round waits for this many, and the byte allowance assumes them.",
-            show_default="--witnesses",
+            show_default="--witnesses, up to 5",
         ),
     ] = None,
     matching: options.MatchingOption = None,
@@ -123,8 +155,9 @@ def create_network(
     ] = None,
 ) -> None:
     """Create a network: its authority, genesis record and coordinator."""
-    if witnesses not in (3, 5):
-        raise InputError(f"--witnesses is {witnesses}; expected 5, or 3 in a network of under 5 clinics")
+    domains = list(dict.fromkeys(map(parse_domain, domain or ())))
+    witness_domains = _plan_witness_domains(domains, witnesses)
+    witnesses = len(witness_domains)
     host = [_parse_host(value) for value in host]
     listen_host = _choose_listen_host(host) if listen_host is None else _parse_host(listen_host)
     if wildcards := [value for value in host if value in _ANY_HOSTS]:
@@ -134,7 +167,7 @@ def create_network(
     rounds = RoundConfig(
         interval_s=round_interval,
         deadline_s=round_deadline,
-        minimum_clinics=minimum_clinics or witnesses,
+        minimum_clinics=minimum_clinics or min(witnesses, 5),
         matching=matching,
     )
     settings = ModelSettings(
@@ -182,6 +215,17 @@ def create_network(
         f"A restarted clinic waits {wait_s:.1f} s before it connects, which keeps the coordinator's traffic "
         "within its allowance. Larger experts or a shorter round interval shorten that."
     )
+    for region in domains:
+        names = (
+            item
+            for item, own in zip(list_witness_names(witnesses), witness_domains, strict=True)
+            if own == region
+        )
+        typer.echo(f"Nodes that join with --domain {region} host: {', '.join(names) or 'no witness'}.")
+    if domains and len(host) == 1:
+        typer.echo(
+            "Without a second --host for a standby, the loss of the coordinator's domain stops training."
+        )
     if from_export:
         typer.echo(
             "Expert weights never pass through the coordinator: give one clinic a copy of the export, and "
@@ -201,15 +245,15 @@ def _read_roster(path: Path, encoding: str) -> list[str]:
     return list(row_numbers)
 
 
-def _parse_witness_hosts(assignments: Sequence[str], witness_names: Collection[str]) -> dict[str, str]:
-    """Return each host's witness."""
+def _parse_witness_hosts(assignments: Sequence[str]) -> dict[str, str]:
+    """Return each host's witness. One that the ledger lacks is added once it has joined."""
     hosts: dict[str, str] = {}
     for assignment in assignments:
         witness, _, clinic = (part.strip() for part in assignment.partition("="))
-        if witness not in witness_names or not clinic:
+        if witness not in list_witness_names(MAX_WITNESS_COUNT) or not clinic:
             raise InputError(
-                f"--witness is {assignment!r}; expected WITNESS=CLINIC with one of: "
-                f"{', '.join(witness_names)}"
+                f"--witness is {assignment!r}; expected WITNESS=CLINIC with one of "
+                f"witness-1 to witness-{MAX_WITNESS_COUNT}"
             )
         if clinic in hosts or witness in hosts.values():
             raise InputError(f"--witness {assignment!r} repeats a name; each witness needs its own clinic")
@@ -266,7 +310,7 @@ def invite_clinics(
         raise InputError(f"{config} has no [enrolment] table; use the configuration that `init` wrote")
     if output and output.exists():
         raise InputError(f"--output {output} exists; name a new file")
-    hosts = _parse_witness_hosts(witness or [], load_genesis(coordinator.genesis_file).witnesses)
+    hosts = _parse_witness_hosts(witness or [])
     if replace and (recover or len(hosts) > 1):
         raise InputError(
             "--replace needs a running ledger and at most one --witness; it cannot be combined with --recover"

@@ -26,8 +26,9 @@ from peermoe.ledger.batch import (
     encode_payload,
 )
 from peermoe.ledger.lease import LeaseView, LeaseVotes, WorkStall
+from peermoe.ledger.membership import Membership, count_majority, count_recovery_quorum
 from peermoe.ledger.records import EpochStarted, NetworkCreated, NodeRevoked, Record, RoundOpened
-from peermoe.ledger.recovery import Recovery, count_majority
+from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
 from peermoe.ledger.witness import (
@@ -65,6 +66,9 @@ _CALL_BYTES = 600
 _COMMIT_CALL_COUNT = 4
 # Until the ledger runs, a witness without a vote keeps its connection this long against another key.
 _KEY_TURN_S = 15.0
+# More witnesses than this share failure domains, whose disks can all be old at once. So a recovery that has
+# its quorum waits this long for the positions of the other connected ones.
+_MAX_INDEPENDENT_COUNT, _POSITION_TIMEOUT_S = 5, 0.5
 
 
 def _list_revoked_clinic_keys(entries: list[tuple[Batch, NumberedRecords, bool]]) -> set[str]:
@@ -114,12 +118,12 @@ class LedgerDriver:
         self._min_tail_bytes = min_tail_bytes
         # Batches of the log that are not yet known to be committed, with the arguments for the archive.
         self._unarchived: list[tuple[Batch, NumberedRecords, bool]] = []
-        self._votes = LeaseVotes(len(genesis.witnesses))
+        self._votes = LeaseVotes(lambda: self.membership)
         self._terms: RenewLease | None = None
         self.has_followed = False
         self._replica: Replica | None = None
         self.connections: dict[str, Connection] = {}
-        self._witnesses = list(genesis.witnesses)
+        self._founders = Membership(tuple(genesis.witnesses))
         self._archive = archive
         self._endpoint = endpoint
         self._tasks = tasks
@@ -147,6 +151,16 @@ class LedgerDriver:
         self._is_starting = True
         # The witnesses whose next call waits for tokens.
         self._waiting_count = 0
+
+    @property
+    def membership(self) -> Membership:
+        if self._adopted_log:
+            return self._adopted_log[0].membership
+        return self._replica.state.membership if self._replica else self._founders
+
+    @property
+    def _witnesses(self) -> tuple[str, ...]:
+        return self.membership.names
 
     @property
     def is_superseded_by_minority(self) -> bool:
@@ -208,7 +222,9 @@ class LedgerDriver:
 
         def list_other_voters() -> set[str]:
             # A witness whose revocation is not committed yet still answers.
-            return replication.list_confirming_voters(poll) & (list_enrolled_names() - {name})
+            return replication.list_confirming_voters(poll) & (
+                list_enrolled_names() & set(self._witnesses) - {name}
+            )
 
         await self.wait_for_witnesses(self.changed, lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
         if len(voters := list_other_voters()) < majority:
@@ -252,7 +268,8 @@ class LedgerDriver:
             return f"this coordinator is a standby; the active one is at {address}"
         if self.loss_gate.is_blocking:
             return self.loss_gate.describe_wait()
-        needed = count_majority(len(self._witnesses)) + (not isinstance(self._machine, Replication))
+        count_needed = count_majority if isinstance(self._machine, Replication) else count_recovery_quorum
+        needed = count_needed(len(self._witnesses))
         connected = ", ".join(sorted(self.connections.keys() - self.list_stalled_witnesses())) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
         if self.is_throttled and (limiter := self._endpoint.link.limiter):
@@ -270,8 +287,6 @@ class LedgerDriver:
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         """A witness announces itself with its view of the lease, and sends each change of it."""
         name = connection.identity.name
-        if name not in self._witnesses:
-            raise RefusalError("forbidden", f"{name} is not one of this network's witnesses")
         view = msgspec.msgpack.decode(body, type=LeaseView)
         if connection in self._waiting_views:
             self._waiting_views[connection] = view
@@ -369,6 +384,8 @@ class LedgerDriver:
             last_batch = recovery.adopted[-1]
             adopted_log = state, (last_batch.epoch, last_batch.index)
             self._adopted_log = adopted_log
+            if not recovery.is_valid_for(state.membership):
+                continue
             if keys := {key for name, key in self._recovery_witnesses if self._lacks_valid_claim(name, key)}:
                 await self.fetch_claims(keys)
                 # A late reply may have reset it, which would skip the checks below.
@@ -394,7 +411,7 @@ class LedgerDriver:
                 retry_delay_s = min(4 * retry_delay_s, _MAX_RETRY_DELAY_S)
                 continue
             self._unenrolled_voters.clear()
-            self._set_machine(Replication(self._witnesses, recovery.epoch, recovery.nonce, recovery.adopted))
+            self._set_machine(Replication(state.membership, recovery.epoch, recovery.nonce, recovery.adopted))
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
             records = [EpochStarted(epoch=recovery.epoch, protocol_version=PROTOCOL_VERSION), *loss_records]
@@ -449,6 +466,7 @@ class LedgerDriver:
         replication = self._machine
         assert isinstance(replication, Replication)
         numbered = list(enumerate(records, state.sequence - len(records) + 1))
+        replication.membership = state.membership
         batch = self._append_batch(replication, encode_payload(records), state.sequence)
         # The ledger is idle while the clinics train, so a snapshot follows the opening of a round.
         is_due = self._is_tail_long() and any(isinstance(record, RoundOpened) for record in records)
@@ -501,15 +519,21 @@ class LedgerDriver:
             self._recovery_witnesses, self._recovery_voters = set(), set()
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)
-            self._set_machine(recovery := Recovery(self._witnesses, replica.tail, secrets.token_hex(16)))
+            self._set_machine(recovery := Recovery(self.membership, replica.tail, secrets.token_hex(16)))
+            recovery.is_membership_current = self._adopted_log is not None
+            if len({*self._witnesses, *self.connections}) > _MAX_INDEPENDENT_COUNT:
+                recovery.awaited = self.connections
+                self._tasks.start_task(self._limit_position_wait(recovery))
             if self.loss_gate.loss:
                 # The first quorum to answer may omit the one witness that has the records.
-                recovery.quorum = max(recovery.quorum, self._count_answering())
+                recovery.min_voter_count = self._count_answering()
             is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
             was_collecting = False
             while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
-                awaits_absent = self.loss_gate.loss and recovery.quorum > self._count_answering()
+                awaits_absent = self.loss_gate.loss and self._count_answering() < max(
+                    recovery.min_voter_count, count_recovery_quorum(len(self._witnesses))
+                )
                 is_stuck = awaits_absent or (was_collecting and recovery.is_collecting_promises)
                 if is_stuck and not self.is_throttled:
                     break
@@ -520,6 +544,12 @@ class LedgerDriver:
             if recovery.epoch:
                 self._release_lease()
                 await asyncio.sleep(random.uniform(0, _CANDIDATE_DELAY_S))
+
+    async def _limit_position_wait(self, recovery: Recovery) -> None:
+        await self.changed.wait_until(lambda: recovery.is_waiting or self._machine is not recovery)
+        await asyncio.sleep(_POSITION_TIMEOUT_S)
+        recovery.stop_waiting()
+        self.changed.notify_waiters()
 
     def _count_answering(self) -> int:
         return len(self.connections.keys() - self.list_stalled_witnesses())
@@ -653,6 +683,7 @@ class LedgerDriver:
                 position = reply.position.last_epoch, reply.position.last_index
                 if self._adopted_log and position > self._adopted_log[1]:
                     self._adopted_log = None
+                    machine.membership, machine.is_membership_current = self.membership, False
                 self._recovery_witnesses.add(voter := (name, connection.identity.key))
                 if voter in self._unenrolled_voters:
                     reply = msgspec.structs.replace(reply, is_voter=False)

@@ -5,7 +5,9 @@ import contextlib
 from collections.abc import Iterable, Set
 
 from peermoe.coordinator.archive import NumberedRecords
+from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.coordinator.witness_addition import list_ready_witnesses
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.losses import describe_loss
@@ -73,17 +75,17 @@ class Monitor:
     def list_absent_witnesses(self) -> set[str]:
         """A frozen witness stays connected, but leaves a call unanswered or is as silent as its clinic."""
         ledger, now = self._service.ledger, asyncio.get_running_loop().time()
-        absent = self._service.genesis.witnesses.keys() - ledger.connections.keys()
+        absent = set(ledger.membership.names) - ledger.connections.keys()
         with contextlib.suppress(RefusalError):
             for name, absent_since in self._service.get_core().view.map_absent_witness_hosts().items():
                 connection = ledger.connections.get(name)
                 if connection and connection.lease.last_received_at < absent_since < now - STALL_S:
                     absent.add(name)
-        return absent | ledger.list_stalled_witnesses()
+        return (absent | ledger.list_stalled_witnesses()).intersection(ledger.membership.names)
 
     def check_ready(self) -> None:
         self._service.get_core()
-        if 2 * len(self.list_absent_witnesses()) >= len(self._service.genesis.witnesses):
+        if 2 * len(self.list_absent_witnesses()) >= len(self._service.ledger.membership.names):
             raise RefusalError("ledger_unavailable", self._service.ledger.describe_wait())
 
     def is_committing(self) -> bool:
@@ -124,9 +126,11 @@ class Monitor:
             clinic_count=len(state.keys.get("clinic", ())),
             live_clinic_count=live_count,
             live_inbound_count=live_inbound_count,
-            connected_witnesses=sorted(service.ledger.connections.keys() - catching_up - absent),
+            connected_witnesses=sorted(
+                service.ledger.connections.keys() & set(state.membership.names) - set(catching_up) - absent
+            ),
             catching_up_witnesses=catching_up,
-            witness_count=len(state.genesis.witnesses),
+            witness_count=len(state.membership.names),
             expected_contribution_count=expected_count,
             saved_contribution_count=saved_count,
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
@@ -144,10 +148,17 @@ class Monitor:
             version_mismatch=service.ledger.describe_version_mismatch(),
         )
 
+    def _list_domain_warnings(self, clinics: Iterable[ClinicView]) -> list[str]:
+        ledger, live = self._service.ledger, (item for item in clinics if item.state == "live")
+        holders = [clinic.name for clinic in live if clinic.inbound]
+        state = self._service.get_core().view.state
+        return list_domain_warnings(state, holders, list_ready_witnesses(ledger), ledger.standby_count > 0)
+
     async def build_fleet(self, timeout_s: float = STALL_S) -> FleetView:
         fleet = self._service.get_core().view.describe_fleet()
         self._add_version_mismatches(fleet.clinics)
         fleet.under_replicated[:0] = self._service.list_ledger_gaps()
+        fleet.domain_warnings = self._list_domain_warnings(fleet.clinics)
         try:
             async with asyncio.timeout(timeout_s):
                 await self._service.wait_for_flush()

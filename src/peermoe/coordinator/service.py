@@ -22,6 +22,7 @@ from peermoe.coordinator.sessions import Sessions
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
+from peermoe.coordinator.witness_addition import add_witnesses
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
@@ -249,6 +250,7 @@ class CoordinatorService:
             self._clinic_links.start_epoch(state.epoch, sessions)
             epoch_tasks.start_service(self._flush_outputs(core, sessions, epoch_tasks))
             epoch_tasks.start_service(self._copier.copy_history())
+            epoch_tasks.start_service(add_witnesses(self.ledger, core, self.wait_for_commit))
             epoch_tasks.start_service(self._renew_lease(view))
             epoch_tasks.start_service(self._stop_when_fenced(epoch_tasks))
             try:

@@ -9,7 +9,6 @@ import math
 
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
-from peermoe.ledger.recovery import count_majority
 
 TOKEN_LEASE_S = 30.0
 
@@ -36,8 +35,7 @@ class TokenLease:
             self._poll, self._polled_at = self._replication.start_poll(), now
         if now < self._expires_at:
             return
-        answering_count = len(ledger.connections.keys() - ledger.list_stalled_witnesses())
-        if answering_count < count_majority(len(ledger.get_known_state().genesis.witnesses)):
+        if not ledger.membership.has_majority(ledger.connections.keys() - ledger.list_stalled_witnesses()):
             raise RefusalError("ledger_unavailable", ledger.describe_wait())
         async with self._confirm_reads():
             pass

@@ -1,6 +1,6 @@
 """Creates the genesis record, which fixes a network's model, encoding and witnesses."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,6 +14,7 @@ from peermoe.config import NoteFormat
 from peermoe.data.notes import DEFAULT_LABELS, index_labels
 from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
+from peermoe.ledger.membership import count_shortfall
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
@@ -49,8 +50,18 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(spec, vocabulary=self.vocabulary or spec.vocabulary)
 
 
-def list_witness_names(clinic_count: int) -> list[str]:
-    return [f"witness-{number}" for number in range(1, (5 if clinic_count >= 5 else 3) + 1)]
+def list_witness_names(count: int) -> list[str]:
+    return [f"witness-{number}" for number in range(1, count + 1)]
+
+
+def count_witnesses(host_domains: Sequence[str | None]) -> int:
+    """Return how many of these hosts, the first ones, get a witness in a new network.
+
+    Nine in three domains still commit if one pauses after the loss of a domain, unlike six.
+    """
+    counts = (count for count in (5, 9, 8, 7, 6) if count <= len(host_domains))
+    default = 5 if len(host_domains) >= 5 else 3
+    return next((count for count in counts if not count_shortfall(host_domains[:count])), default)
 
 
 def compute_initial_digests(spec: ModelSpec, factory: str | None) -> dict[int, str]:

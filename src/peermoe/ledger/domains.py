@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from peermoe.ledger.records import ClinicJoined, DomainAssigned
+from peermoe.ledger.records import ClinicJoined, DomainAssigned, DomainsAvailable
 
 
 class DomainIndex(msgspec.Struct):
@@ -16,6 +16,8 @@ class DomainIndex(msgspec.Struct):
     assigned: dict[str, str] = {}
     # The domains in which some member can hold a copy.
     available: set[str] = set()
+    # Those that were available once, and are not now.
+    missing: set[str] = set()
     storage_peers: set[str] = set()
     # witness -> the member that last joined with it
     witness_hosts: dict[str, str] = {}
@@ -37,6 +39,10 @@ class DomainIndex(msgspec.Struct):
             if record.domain:
                 self.assigned[name] = record.domain
             self._update_domain(name)
+
+    def set_availability(self, record: DomainsAvailable) -> None:
+        self.missing = (self.missing | self.available).difference(record.domains)
+        self.available = set(record.domains)
 
     def remove_member(self, name: str) -> None:
         self._forget_declarations(name)

@@ -7,11 +7,12 @@ answers probes. It only prevents needless takeovers: epochs keep the ledger safe
 import math
 import statistics
 from collections import Counter, deque
+from collections.abc import Callable
 
 import msgspec
 
 from peermoe.durations import STALL_S
-from peermoe.ledger.recovery import count_majority
+from peermoe.ledger.membership import Membership
 from peermoe.ledger.witness import RenewLease
 from peermoe.transport.liveness import TICK_S
 
@@ -42,11 +43,11 @@ class LeaseView(msgspec.Struct, frozen=True):
 
 
 class LeaseVotes:
-    def __init__(self, witness_count: int) -> None:
+    def __init__(self, get_membership: Callable[[], Membership]) -> None:
         self.views: dict[str, LeaseView] = {}
         # The highest reported, also after that witness has disconnected.
         self.standby_count = 0
-        self._majority = count_majority(witness_count)
+        self._get_membership = get_membership
 
     def set_view(self, witness: str, view: LeaseView) -> None:
         self.views[witness] = view
@@ -55,11 +56,17 @@ class LeaseVotes:
     @property
     def is_leaderless(self) -> bool:
         """If true, no other coordinator is heard by a majority, so none can commit."""
-        return sum(view.other_leader_address is None for view in self.views.values()) >= self._majority
+        names = [name for name, view in self.views.items() if view.other_leader_address is None]
+        members = self._get_membership().names
+        # A stale coordinator does not know the witnesses that have been added.
+        return any(
+            Membership(group).has_majority(names) for group in (members, tuple({*members, *self.views}))
+        )
 
     @property
     def is_lost(self) -> bool:
-        return sum(view.other_leader_address is not None for view in self.views.values()) >= self._majority
+        names = (name for name, view in self.views.items() if view.other_leader_address is not None)
+        return Membership(self._get_membership().names).has_majority(names)
 
     @property
     def rank(self) -> int:

@@ -118,6 +118,18 @@ class NodeRevoked(_Record, frozen=True, kw_only=True, tag="node_revoked"):
     retired_contributions: tuple[str, ...] = ()
 
 
+class WitnessesJoining(_Record, frozen=True, kw_only=True, tag="witnesses_joining"):
+    """From this record's batch on, every quorum is needed both with and without these witnesses."""
+
+    names: tuple[str, ...]
+
+
+class WitnessesAdded(_Record, frozen=True, kw_only=True, tag="witnesses_added"):
+    """Follows the commit of `WitnessesJoining`. From its batch on, only the larger quorums are needed."""
+
+    names: tuple[str, ...]
+
+
 class ClinicExcluded(_Record, frozen=True, kw_only=True, tag="clinic_excluded"):
     """Until its `NodeRevoked`, the clinic is only a source of repair."""
 
@@ -458,6 +470,8 @@ Record = (
     | LossAccepted
     | NodeEnrolled
     | NodeRevoked
+    | WitnessesJoining
+    | WitnessesAdded
     | InvitationsChanged
     | InvitationsWithdrawn
     | ClinicJoined

@@ -8,13 +8,10 @@ from itertools import dropwhile
 
 from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LogPosition
+from peermoe.ledger.membership import Membership, count_recovery_quorum
 from peermoe.ledger.witness import Promise, ReadBatches, WitnessReply, WitnessRequest
 
 PAGE_BYTES = 4 << 20
-
-
-def count_majority(witness_count: int) -> int:
-    return witness_count // 2 + 1
 
 
 def _get_start_index(position: LogPosition) -> int:
@@ -22,23 +19,43 @@ def _get_start_index(position: LogPosition) -> int:
     return max(position.snapshot_index, position.first_index)
 
 
+def _has_quorum(group: Collection[str], all_replies: Mapping[str, WitnessReply], min_count: int) -> bool:
+    """A witness that lost its disk counts as absent. Once all have answered, no other copy exists."""
+    replies = [all_replies[name] for name in group if name in all_replies]
+    voter_count = sum(reply.is_voter for reply in replies)
+    # A coordinator from an early backup enrols replacements as founding witnesses. Once an epoch has
+    # been promised, a voter without any promise is like an old disk, of which the quorum covers one.
+    if any(reply.promised_epoch for reply in replies):
+        unused_count = sum(reply.is_voter and not reply.promised_epoch for reply in replies)
+        voter_count -= max(unused_count - 1, 0)
+    return voter_count >= max(count_recovery_quorum(len(group)), min_count) or len(replies) == len(group)
+
+
 class Recovery:
+    """Only the adopted log tells who the witnesses are, so the caller must check `is_valid_for`."""
+
     def __init__(
-        self, witnesses: Collection[str], local_tail: list[Batch], nonce: str, page_bytes: int = PAGE_BYTES
+        self, membership: Membership, local_tail: list[Batch], nonce: str, page_bytes: int = PAGE_BYTES
     ) -> None:
         """`local_tail` is the coordinator's copy from its last snapshot on, or the genesis batch."""
-        # One more than a majority, because one of the voters may have returned with an old disk.
-        self.quorum = count_majority(len(witnesses)) + 1
+        self.membership = membership
+        # Unless `membership` is that of the newest log, an unknown voter may have been added since.
+        self.is_membership_current = False
+        self.min_voter_count = 0
+        # Beyond a quorum, these are asked for their positions until `stop_waiting`.
+        self.awaited: Collection[str] = ()
+        self.is_waiting = False
         self.epoch = 0
         # The adopted log from its last committed snapshot on, once recovery is complete.
         self.adopted: list[Batch] | None = None
         self.nonce = nonce
-        self._witness_count = len(witnesses)
         self._local_tail = local_tail
         # The genesis batch alone may be encoded differently from the stored one.
         self._reusable_tail = local_tail if len(local_tail) > 1 else []
         self._page_bytes = page_bytes
         self._replies: dict[str, WitnessReply] = {}
+        self._promises: dict[str, WitnessReply] = {}
+        self._positions: dict[str, WitnessReply] = {}
         # Poll 0 collects the promises, and poll 1 the positions. A witness that promises early can lose its
         # disk and be caught up by the old coordinator, but only until a quorum has promised.
         self._poll = 0
@@ -76,27 +93,40 @@ class Recovery:
         if witness == self._source:
             self._source = self._target = None
             self._advance_phase()
+        elif self.is_waiting:
+            self._advance_phase()
 
-    def _has_quorum(self, replies: Mapping[str, WitnessReply]) -> bool:
-        """A witness that lost its disk counts as absent. Once all have answered, no other copy exists."""
-        voter_count = sum(reply.is_voter for reply in replies.values())
-        # A coordinator from an early backup enrols replacements as founding witnesses. Once an epoch has
-        # been promised, a voter without any promise is like an old disk, of which the quorum covers one.
-        if any(reply.promised_epoch for reply in replies.values()):
-            unused_count = sum(reply.is_voter and not reply.promised_epoch for reply in replies.values())
-            voter_count -= max(unused_count - 1, 0)
-        return voter_count >= self.quorum or len(replies) == self._witness_count
+    def stop_waiting(self) -> None:
+        self.awaited = ()
+        self._advance_phase()
+
+    def is_valid_for(self, membership: Membership) -> bool:
+        """Whether both polls had the quorums of `membership`. If not, a new recovery must start with it."""
+        polls = self._promises, self._positions
+        return all(_has_quorum(group, replies, 0) for group in membership.groups for replies in polls)
+
+    def _has_quorums(self) -> bool:
+        replies, min_count = self._replies, self.min_voter_count
+        if all(_has_quorum(group, replies, min(min_count, len(group))) for group in self.membership.groups):
+            return True
+        # Most witnesses that a stale coordinator knows may have been destroyed since others were added.
+        unknown = {name for name, reply in replies.items() if reply.is_voter} - set(self.membership.names)
+        may_be_stale = bool(unknown) and not self.is_membership_current
+        return may_be_stale and _has_quorum(unknown.union(self.membership.names), replies, min_count)
 
     def _advance_phase(self) -> None:
-        if self._source or not self._has_quorum(self._replies):
+        self.is_waiting = False
+        if self._source or not self._has_quorums():
             return
         if self.epoch == 0:
             seen_epochs = (reply.promised_epoch for reply in self._replies.values())
             self._raise_epoch(max(self._local_tail[-1].epoch, *seen_epochs) + 1)
         elif self._poll == 0:
-            self._poll = 1
-            self._replies.clear()
+            self._poll, self._promises, self._replies = 1, self._replies, {}
+        elif any(name not in self._replies for name in self.awaited):
+            self.is_waiting = True
         else:
+            self._positions = dict(self._replies)
             self._choose_source()
 
     def _raise_epoch(self, epoch: int) -> None:

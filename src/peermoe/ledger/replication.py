@@ -1,11 +1,13 @@
 """The coordinator's side of ledger replication within one epoch. No I/O; driven like `Recovery`."""
 
-from collections.abc import Callable, Collection
+from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.log import LogPosition
-from peermoe.ledger.recovery import PAGE_BYTES, count_majority
+from peermoe.ledger.membership import Membership, count_majority
+from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.ledger.witness import Admit, Append, Promise, WitnessReply, WitnessRequest
 
 
@@ -29,7 +31,7 @@ class _Progress:
 class Replication:
     def __init__(
         self,
-        witnesses: Collection[str],
+        membership: Membership,
         epoch: int,
         nonce: str,
         adopted: list[Batch],
@@ -47,8 +49,9 @@ class Replication:
         # Advances only through a batch of this epoch, as in Raft.
         self.committed_index = 0
         self._nonce = nonce
-        self._progress = {witness: _Progress() for witness in witnesses}
-        self._majority = count_majority(len(witnesses))
+        # That of the last batch, committed or not. Any other witness gets the log, but counts in no quorum.
+        self.membership = membership
+        self._progress: dict[str, _Progress] = defaultdict(_Progress)
         self._tail = list(adopted)
         self._hashes = [batch.compute_hash() for batch in adopted]
         self._first_own_index = self.last_index + 1
@@ -66,11 +69,11 @@ class Replication:
     @property
     def is_fenced(self) -> bool:
         """Whether this epoch can never commit again. A superseded witness also blocks most admissions."""
-        usable_count = sum(
-            progress.promised_epoch <= self.epoch and not progress.admission
-            for progress in self._progress.values()
+        return self.superseded_count > 0 and not self.membership.has_majority(
+            name
+            for name in self.membership.names
+            if self._progress[name].promised_epoch <= self.epoch and not self._progress[name].admission
         )
-        return self.superseded_count > 0 and usable_count < self._majority
 
     def start_poll(self) -> int:
         """The next batch confirms the returned poll at no cost."""
@@ -197,9 +200,14 @@ class Replication:
         needs the log as of its return, and the others must confirm this epoch after its return."""
         if not progress.admission or progress.acknowledged_index < progress.admission:
             return False
-        confirmed = [other for other in self._progress.values() if other.confirmed_poll >= self._return_poll]
-        voter_count = sum(not other.admission for other in confirmed)
-        return voter_count >= self._majority or len(confirmed) == len(self._progress)
+        confirmed = {
+            name for name, other in self._progress.items() if other.confirmed_poll >= self._return_poll
+        }
+        voters = self.list_confirming_voters(self._return_poll)
+        return all(
+            len(voters.intersection(group)) >= count_majority(len(group)) or confirmed.issuperset(group)
+            for group in self.membership.groups
+        )
 
     def _contains_position(self, position: LogPosition) -> bool:
         offset = position.last_index - self._tail[0].index
@@ -215,11 +223,18 @@ class Replication:
 
     def _compute_majority_value(self, get_value: Callable[[_Progress], int]) -> int:
         """Return the highest value that a majority has reached. Only voters count."""
-        values = (
-            0 if progress.admission or progress.confirmed_poll < self._return_poll else get_value(progress)
-            for progress in self._progress.values()
+
+        def get_vote(witness: str) -> int:
+            progress = self._progress[witness]
+            return (
+                0
+                if progress.admission or progress.confirmed_poll < self._return_poll
+                else get_value(progress)
+            )
+
+        return min(
+            sorted(map(get_vote, group))[-count_majority(len(group))] for group in self.membership.groups
         )
-        return sorted(values, reverse=True)[self._majority - 1]
 
     def _advance_commit(self) -> None:
         index = self._compute_majority_value(lambda progress: progress.acknowledged_index)

@@ -19,6 +19,7 @@ from peermoe.ledger.example_counts import ExampleCountIndex
 from peermoe.ledger.invitations import InvitationIndex
 from peermoe.ledger.legacy import LegacyIndex, replay_merge, replay_remainder
 from peermoe.ledger.losses import LossIndex
+from peermoe.ledger.membership import Membership
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.promotions import Adoption, Promotion, PromotionIndex
 from peermoe.ledger.records import BlobDigestMixin, Record, format_contribution_id
@@ -97,6 +98,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
     # role -> name -> unrevoked key fingerprints
     keys: dict[str, dict[str, set[str]]] = {}
     revoked_keys: set[str] = set()
+    # The witnesses besides the genesis record's.
+    added_witnesses: tuple[str, ...] = ()
+    joining_witnesses: tuple[str, ...] = ()
     used_invitations: set[str] = set()
     invitations: InvitationIndex = msgspec.field(default_factory=InvitationIndex)
     # name -> the issue time before which an invitation of release 0.2 or older is void, unused or used
@@ -156,6 +160,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def round_number(self) -> int:
         return self.round.round if self.round else 0
 
+    @property
+    def membership(self) -> Membership:
+        names = (*self.genesis.witnesses, *self.added_witnesses)
+        return Membership(names + self.joining_witnesses, names if self.joining_witnesses else ())
+
     def get_keys(self, role: str, name: str) -> set[str]:
         return self.keys.get(role, {}).get(name, set())
 
@@ -164,8 +173,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.joined_sequences.keys() - self.domains.storage_peers
 
     def has_had_host(self, witness: str) -> bool:
-        """A key in the genesis record shows no host until it is revoked."""
-        genesis_key = self.genesis.witnesses[witness]
+        """A key in the genesis record shows no host until it is revoked. A later witness is no founder."""
+        if (genesis_key := self.genesis.witnesses.get(witness)) is None:
+            return True
         initial_keys = set() if genesis_key.startswith(records.PLACEHOLDER_PREFIX) else {genesis_key}
         was_revoked = witness in self.invitations.revoked_witnesses or witness in self.claim_cutoffs_ms
         return was_revoked or self.get_keys("witness", witness) != initial_keys
@@ -363,7 +373,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(self.keys.get("clinic", {}).keys() >= set(record.clinics), "not enrolled", record)
                 self.domains.add_assignment(record)
             case records.DomainsAvailable():
-                self.domains.available = set(record.domains)
+                self.domains.set_availability(record)
             case records.ClinicExcluded():
                 _check_rule(record.clinic in self.joined_sequences, "not a member", record)
                 self.excluded_clinics[record.clinic] = record.keeps_contributions
@@ -378,6 +388,14 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._add_key(record.role, record.name, record.key)
                 self.used_invitations.add(record.invitation)
                 self.invitations.unused.pop(record.invitation.partition("/")[0], None)
+            case records.WitnessesJoining():
+                _check_rule(all(self.get_keys("witness", name) for name in record.names), "no key", record)
+                is_allowed = self.membership.allows_addition(record.names, self.domains.get_witness_domain)
+                _check_rule(is_allowed, "the witnesses are not new, or not spread over the domains", record)
+                self.joining_witnesses = record.names
+            case records.WitnessesAdded():
+                _check_rule(record.names == self.joining_witnesses, "the witnesses are not joining", record)
+                self.added_witnesses, self.joining_witnesses = self.added_witnesses + record.names, ()
             case records.InvitationsChanged():
                 is_new = self.invitations.withdrawn.isdisjoint(record.issued)
                 _check_rule(is_new, "an invitation was withdrawn", record)

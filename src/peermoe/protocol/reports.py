@@ -219,3 +219,5 @@ class FleetView(msgspec.Struct, kw_only=True):
     alarm: str = ""
     # Faults that need an operator, although training proceeds.
     warnings: list[str] = []
+    # Those of `warnings` that concern failure domains.
+    domain_warnings: list[str] = []

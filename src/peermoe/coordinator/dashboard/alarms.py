@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
-from peermoe.ledger.recovery import count_majority
+from peermoe.ledger.membership import count_majority, count_recovery_quorum
 from peermoe.protocol.control import Health
-from peermoe.protocol.reports import ClinicView, Status
+from peermoe.protocol.reports import Status
 
 _HOLDER_COUNT = 2
 _MAX_LISTED_COUNT = 10
@@ -63,11 +63,9 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
     warnings = []
     tolerated_count = status.witness_count - len(absent_witnesses) - count_majority(status.witness_count)
     if absent_witnesses and tolerated_count >= 0:
-        consequence = (
-            ""
-            if tolerated_count
-            else " One more stops training, and no coordinator can restart or take over."
-        )
+        consequence = "" if tolerated_count else " One more stops training."
+        if status.witness_count - len(absent_witnesses) < count_recovery_quorum(status.witness_count):
+            consequence = " One more stops training, and no coordinator can restart or take over."
         warnings.append(
             f"The ledger has lost {len(absent_witnesses)} of {status.witness_count} witnesses.{consequence} "
             f"Start or reconnect {describe_witnesses(absent_witnesses, hosts)}."
@@ -90,31 +88,6 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
     if status.version_mismatch:
         warnings.append(f"Nodes are refused because of a {status.version_mismatch}.")
-    return warnings
-
-
-def list_domain_warnings(
-    clinics: Collection[ClinicView], hosts: Mapping[str, str], witness_count: int
-) -> list[str]:
-    """Name the declared failure domains whose loss would be worse than that of one clinic."""
-    domains = {clinic.name: clinic.domain for clinic in clinics if clinic.domain}
-    holders = Counter(clinic.domain for clinic in clinics if clinic.inbound and clinic.state == "live")
-    witnesses, warnings = Counter(map(domains.get, hosts.values())), []
-    for domain in sorted(set(domains.values())):
-        remaining_count = witness_count - witnesses[domain]
-        if holders[domain] > 1 and holders[domain] == holders.total():
-            consequence = "destroy saved work, because no live inbound clinic is in another"
-        elif witnesses[domain] > 1 and remaining_count < count_majority(witness_count):
-            consequence = (
-                f"stop the ledger, because it hosts {witnesses[domain]} of {witness_count} witnesses"
-            )
-        elif witnesses[domain] > 1 and remaining_count == count_majority(witness_count):
-            consequence = (
-                f"prevent a takeover, because it hosts {witnesses[domain]} of {witness_count} witnesses"
-            )
-        else:
-            continue
-        warnings.append(f"The loss of the domain {domain} would {consequence}.")
     return warnings
 
 

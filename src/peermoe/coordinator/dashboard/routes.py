@@ -10,7 +10,6 @@ from aiohttp import web
 from peermoe.coordinator.dashboard.alarms import (
     describe_alarm,
     describe_witnesses,
-    list_domain_warnings,
     list_input_warnings,
     list_warnings,
 )
@@ -89,7 +88,7 @@ class Dashboard:
         for clinic in fleet.clinics:
             self._extend_absence(clinic)
         fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(reports)
-        fleet.warnings += list_domain_warnings(fleet.clinics, hosts, status.witness_count)
+        fleet.warnings += fleet.domain_warnings
 
     def _extend_absence(self, clinic: ClinicView) -> None:
         """It may have begun before this coordinator's epoch."""

@@ -14,7 +14,13 @@ from peermoe.data.links import spread_domains
 from peermoe.data.proposal import declare_columns, find_text_column, sample_columns
 from peermoe.enrolment.authority import AUTHORITY_LIFETIME_DAYS, create_authority
 from peermoe.enrolment.founding import write_api_token
-from peermoe.enrolment.genesis import ModelSettings, create_genesis, list_witness_names, write_genesis
+from peermoe.enrolment.genesis import (
+    ModelSettings,
+    count_witnesses,
+    create_genesis,
+    list_witness_names,
+    write_genesis,
+)
 from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
 from peermoe.model.registry import describe_spec_mismatch
@@ -108,15 +114,15 @@ def create_network(files: NetworkFiles, settings: ModelSettings, options: Cluste
     """The network exists only once `store_network` has run; until then a new start replaces these files."""
     authority = create_authority(files.ca_file, files.ca_key_file)
     write_api_token(files.token_file)
+    hosts = sorted(options.clinics, key=lambda clinic: (-clinic.link.downlink_mbps, -clinic.link.uplink_mbps))
+    hosts = spread_domains(hosts, lambda clinic: clinic.link.domain)
     witnesses = {
         name: authority.issue_credentials(
             name, WITNESS_ROLE, files.get_credentials(name), AUTHORITY_LIFETIME_DAYS
         )
-        for name in list_witness_names(len(options.clinics))
+        for name in list_witness_names(count_witnesses([clinic.link.domain for clinic in hosts]))
     }
     write_genesis(files.genesis_file, create_genesis(f"local-{secrets.token_hex(4)}", settings, witnesses))
-    hosts = sorted(options.clinics, key=lambda clinic: (-clinic.link.downlink_mbps, -clinic.link.uplink_mbps))
-    hosts = spread_domains(hosts, lambda clinic: clinic.link.domain)
     witness_hosts = {clinic.name: name for clinic, name in zip(hosts, witnesses, strict=False)}
     return StoredNetwork(settings=settings, witness_hosts=witness_hosts)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ from peermoe.coordinator.core.scheduler import MIN_INBOUND_CLINICS
 from peermoe.data.exports import check_exports
 from peermoe.data.links import FAULT_TOLERANT_INBOUND_COUNT, Link, read_links
 from peermoe.data.schema import bind_columns
-from peermoe.enrolment.authority import check_clinic_name
+from peermoe.enrolment.authority import COORDINATOR_NAME, check_clinic_name
 from peermoe.errors import InputError
 from peermoe.model.protocol import ModelSpec
 from peermoe.testing.cluster.report import LinkMode
@@ -81,6 +82,12 @@ class ClusterOptions:
     @property
     def standby_names(self) -> list[str]:
         return [f"standby-{number}" for number in range(1, self.standby_count + 1)]
+
+    def map_domains(self) -> dict[str, str | None]:
+        """A coordinator with standbys is in the clinics' first domain, and they are in the next ones."""
+        domains = {clinic.name: clinic.link.domain for clinic in self.clinics}
+        declared = sorted(set(filter(None, domains.values()))) if self.standby_count else []
+        return domains | dict(zip((COORDINATOR_NAME, *self.standby_names), cycle(declared)))
 
     def is_local(self, name: str) -> bool:
         return not self.machines or self.machines.get_host(name) == self.machines.local_host

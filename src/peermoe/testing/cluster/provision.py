@@ -61,6 +61,7 @@ class _NodeWriter:
         self._options = options
         self._files = files
         self._stored = stored
+        self._domains = options.map_domains()
         self._vocabulary = network.write_vocabulary_override(files, stored.settings)
         self._authority = load_authority(files.ca_file, files.ca_key_file)
         names = [COORDINATOR_NAME, *(clinic.name for clinic in options.clinics), *options.standby_names]
@@ -156,7 +157,7 @@ class _NodeWriter:
             log_file=str(self._options.state_directory / "logs" / f"{name}.log"),
             inbound=config.listen_address is not None,
             witness=self._stored.witness_hosts.get(name),
-            domain=config.domain if isinstance(config, ClinicConfig) else None,
+            domain=self._domains.get(name),
         )
 
 
@@ -196,8 +197,10 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     if options.rounds.matching is not None:
         create_matcher(options.rounds.matching, spec)
     check_clinics(options, spec)
-    domains = {clinic.name: clinic.link.domain for clinic in options.clinics}
-    faults = resolve_targets(options.faults, list(domains), settings.seed, options.standby_names, domains)
+    names = [clinic.name for clinic in options.clinics]
+    faults = resolve_targets(
+        options.faults, names, settings.seed, options.standby_names, options.map_domains()
+    )
     if (port := options.coordinator_api_port) and not addresses.is_port_free(port):
         raise InputError(f"cannot listen on --api-port {port}: the port is in use or not permitted")
 

@@ -59,7 +59,7 @@ def _select_nodes(
         return [target]
     if target.startswith(_DOMAIN_PREFIX):
         domain = target.removeprefix(_DOMAIN_PREFIX).casefold()
-        if not (names := [name for name in clinic_names if domains.get(name) == domain]):
+        if not (names := [name for name, own in domains.items() if own == domain]):
             raise InputError(f"invalid fault target {target!r}; no clinic has that domain in links.csv")
         return names
     if not target.startswith(_RANDOM_PREFIX):

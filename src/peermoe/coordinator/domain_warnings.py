@@ -1,0 +1,54 @@
+"""Names the failure domains whose loss the network would not survive, and those that are missing."""
+
+from collections import Counter
+from collections.abc import Collection
+
+from peermoe.ledger.membership import count_majority, count_recovery_quorum
+from peermoe.ledger.state import LedgerState
+
+
+def _describe_loss(domain: str, holders: Counter[str | None], witnesses: Counter[str | None]) -> str:
+    """Return an empty string if the loss is no worse than that of one node."""
+    total, other_holder_count = witnesses.total(), holders.total() - holders[domain]
+    hosted = f"it hosts {witnesses[domain]} of {total} witnesses; add witnesses in other domains"
+    if holders[domain] > 1 and not other_holder_count:
+        return "destroy saved work, because no live inbound node is in another"
+    if witnesses[domain] > 1 and total - witnesses[domain] < count_majority(total):
+        return f"stop the ledger, because {hosted}"
+    if holders[domain] > 1 and other_holder_count < 2:
+        return "stop training, because only one live inbound node is in another"
+    if witnesses[domain] > 1 and total - witnesses[domain] < count_recovery_quorum(total):
+        return f"prevent a takeover, because {hosted}"
+    return ""
+
+
+def list_domain_warnings(
+    state: LedgerState, holders: Collection[str], ready_witnesses: Collection[str], has_standby: bool
+) -> list[str]:
+    """`holders` are the live inbound nodes, and `ready_witnesses` have caught up but are not added yet."""
+    index, warnings = state.domains, []
+    holder_counts = Counter(map(index.by_clinic.get, holders))
+    witness_counts = Counter(map(index.get_witness_domain, state.membership.names))
+    for domain in sorted(set(index.by_clinic.values())):
+        if domain in index.missing:
+            warnings.append(
+                f"No node of the domain {domain} can hold copies, so the other domains hold them all."
+            )
+        elif consequence := _describe_loss(domain, holder_counts, witness_counts):
+            warnings.append(f"The loss of the domain {domain} would {consequence}.")
+        elif set(map(index.get_witness_domain, state.genesis.witnesses)) == {domain}:
+            warnings.append(
+                f"The loss of the domain {domain} would let a coordinator with an empty disk start a new "
+                "ledger, because it hosts all the witnesses in genesis.json; move one to another domain."
+            )
+    if index.by_clinic and not has_standby:
+        warnings.append(
+            "The loss of the coordinator's domain would stop training, because it has no standby."
+        )
+    allowed = state.membership.choose_additions(ready_witnesses, index.get_witness_domain)
+    if (waiting := sorted(set(ready_witnesses) - set(allowed))) and not state.joining_witnesses:
+        warnings.append(
+            f"The ledger has not added {', '.join(waiting)}, because the loss of a domain would then be "
+            "worse; invite a witness in another domain too."
+        )
+    return warnings

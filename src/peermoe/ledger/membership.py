@@ -1,0 +1,58 @@
+"""Which witnesses vote, their quorums, and how further ones are added. See journal/witness-addition.md."""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
+from typing import Final, NamedTuple
+
+MAX_WITNESS_COUNT: Final = 15
+
+
+def count_majority(witness_count: int) -> int:
+    return witness_count // 2 + 1
+
+
+def count_recovery_quorum(witness_count: int) -> int:
+    """It shares two witnesses with every majority, because one of them may have returned with an old disk."""
+    return witness_count + 2 - count_majority(witness_count)
+
+
+def count_shortfall(domains: Collection[str | None]) -> int:
+    """Return how many witnesses a takeover lacks after the worst loss of one of their `domains`."""
+    lost_count = max(Counter(filter(None, domains)).values(), default=1)
+    return max(count_recovery_quorum(len(domains)) - (len(domains) - lost_count), 0)
+
+
+class Membership(NamedTuple):
+    """While witnesses are added, every quorum is needed among both `previous` and `names`."""
+
+    names: tuple[str, ...]
+    previous: tuple[str, ...] = ()
+
+    @property
+    def groups(self) -> tuple[tuple[str, ...], ...]:
+        return (self.previous, self.names) if self.previous else (self.names,)
+
+    def has_majority(self, names: Iterable[str]) -> bool:
+        present = set(names)
+        return all(len(present.intersection(group)) >= count_majority(len(group)) for group in self.groups)
+
+    def allows_addition(self, names: Collection[str], get_domain: Callable[[str], str | None]) -> bool:
+        """An addition never makes the loss of a domain worse."""
+        domains, added = list(map(get_domain, self.names)), list(map(get_domain, names))
+        return (
+            not self.previous
+            and len({*self.names, *names}) == len(domains) + len(added) <= MAX_WITNESS_COUNT
+            and count_shortfall(domains + added) <= count_shortfall(domains)
+        )
+
+    def choose_additions(self, ready: Collection[str], get_domain: Callable[[str], str | None]) -> list[str]:
+        """Return as many of `ready` as may be added, from the domains with the fewest witnesses first."""
+        counts, remaining, ordered = Counter(map(get_domain, self.names)), sorted(ready), []
+        while remaining:
+            name = min(remaining, key=lambda name: counts[get_domain(name)] if get_domain(name) else 0)
+            remaining.remove(name)
+            ordered.append(name)
+            counts[get_domain(name)] += 1
+        while ordered and not self.allows_addition(ordered, get_domain):
+            ordered.pop()
+        return ordered

@@ -1,0 +1,109 @@
+"""The witnesses' quorums, the rule for adding one, and the warnings about their domains."""
+
+import itertools
+
+import pytest
+
+from peermoe.coordinator.domain_warnings import list_domain_warnings
+from peermoe.enrolment.genesis import count_witnesses
+from peermoe.ledger import records
+from peermoe.ledger.batch import create_genesis_batch
+from peermoe.ledger.membership import Membership, count_majority, count_recovery_quorum
+from peermoe.ledger.recovery import Recovery
+from peermoe.ledger.state import RuleViolationError, create_state
+from tests.ledger.builders import create_genesis
+from tests.ledger.test_replication import create_witness, exchange_requests
+
+
+def create_hosted_state(domains, founder_count=5):
+    """Witness `w{i}` is enrolled, and runs on clinic `c{i}` in `domains[i]`."""
+    state = create_state(create_genesis(witnesses=[f"w{index}" for index in range(founder_count)]))
+    for index, domain in enumerate(domains):
+        name = f"w{index}"
+        state.apply_record(records.NodeEnrolled(name=name, role="witness", key=name, invitation=name))
+        state.apply_record(records.ClinicJoined(clinic=f"c{index}", key="key", domain=domain, witness=name))
+    return state
+
+
+def add_witnesses(state, *names):
+    state.apply_record(records.WitnessesJoining(names=names))
+    state.apply_record(records.WitnessesAdded(names=names))
+
+
+def list_warnings(state, ready=(), has_standby=True):
+    return list_domain_warnings(state, list(state.joined_sequences), ready, has_standby)
+
+
+@pytest.mark.parametrize("count", range(3, 16))
+def test_recovery_quorum_shares_two_witnesses_with_every_majority(count):
+    assert count_recovery_quorum(count) + count_majority(count) - count == 2
+
+
+@pytest.mark.parametrize(
+    ("domains", "host_count", "expected"),
+    [
+        ([None], 4, 3),
+        ([None], 20, 5),
+        ("ab", 20, 5),
+        ("abc", 5, 5),
+        ("abc", 7, 6),
+        ("abc", 20, 9),
+        ("abcde", 20, 5),
+    ],
+)
+def test_new_network_has_enough_witnesses_for_its_domains(domains, host_count, expected):
+    assert count_witnesses(list(itertools.islice(itertools.cycle(domains), host_count))) == expected
+
+
+def test_witness_waits_while_it_would_make_the_loss_of_its_domain_worse():
+    state = create_hosted_state("abcabcab")
+    add_witnesses(state, "w5")
+    assert list_warnings(state) == []
+    with pytest.raises(RuleViolationError, match="not spread"):
+        state.apply_record(records.WitnessesJoining(names=("w6",)))
+    assert "has not added w6" in list_warnings(state, ["w6"])[0]
+    assert state.membership.choose_additions(["w7", "w6"], state.domains.get_witness_domain) == ["w6", "w7"]
+    add_witnesses(state, "w6", "w7")
+    assert state.membership == Membership(tuple(f"w{index}" for index in range(8)))
+
+
+@pytest.mark.parametrize("names", [("w0",), ("w5", "w5"), ("w9",)])
+def test_only_new_enrolled_witnesses_are_added(names):
+    with pytest.raises(RuleViolationError):
+        create_hosted_state([None] * 6).apply_record(records.WitnessesJoining(names=names))
+
+
+@pytest.mark.parametrize(
+    ("domains", "expected"),
+    [
+        ("abcde", []),
+        ([None] * 5, []),
+        ("aabcd", ["a would prevent a takeover"]),
+        ("aaabc", ["a would stop the ledger"]),
+        ("aaaaa", ["a would destroy saved work"]),
+    ],
+)
+def test_warning_names_each_domain_whose_loss_exceeds_one_failure(domains, expected):
+    warnings = list_warnings(create_hosted_state(domains))
+    assert [text.partition("domain ")[2].partition(",")[0] for text in warnings] == expected
+
+
+def test_warnings_name_a_missing_domain_a_missing_standby_and_founders_in_one_domain():
+    state = create_hosted_state("aaabbbccc", founder_count=3)
+    add_witnesses(state, *(f"w{index}" for index in range(3, 9)))
+    for domains in ("abc", "ab"):
+        state.apply_record(records.DomainsAvailable(domains=tuple(domains)))
+    founders, missing, standby = list_warnings(state, has_standby=False)
+    assert "domain a would let a coordinator with an empty disk start a new ledger" in founders
+    assert "No node of the domain c can hold" in missing
+    assert "has no standby" in standby
+
+
+def test_recovery_reads_the_position_of_each_awaited_witness_until_it_stops_waiting():
+    witnesses = {name: create_witness() for name in "abcdef"}
+    recovery = Recovery(Membership(tuple(witnesses)), [create_genesis_batch(create_genesis(witnesses))], "x")
+    recovery.awaited = witnesses
+    assert exchange_requests(recovery, witnesses, "abcde").adopted is None
+    assert recovery.is_waiting
+    recovery.stop_waiting()
+    assert recovery.adopted
