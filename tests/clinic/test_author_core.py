@@ -44,7 +44,7 @@ def test_assignment_without_candidates_keeps_the_contribution():
 
 def test_assignment_without_the_expert_refuses_the_contribution():
     _, submission, _ = submit_trained_contribution({})
-    assert submission.outcome.code == "conflicting_contribution"
+    assert submission.outcome.code == "unassigned"
 
 
 def test_upload_without_candidates_survives_its_retry_and_follows_a_new_assignment():

@@ -24,7 +24,7 @@ def test_training_starts_with_the_selection_in_the_common_order():
     core = rounds.RoundCore()
     (selection,) = core.step(create_opening(1))
     intent, training = core.step(JobFinished(selection, SELECTION))
-    assert intent == Intent(1, SELECTION.example_counts, [], SELECTION.usage)
+    assert intent == Intent(1, SELECTION.example_counts, [], SELECTION.usage, [0])
     assert training.experts == [1, 0]
     assert core.step(JobFinished(training)) == []
     (report,) = core.step(RoundClosing(1, True))
@@ -36,7 +36,7 @@ def test_training_starts_with_the_selection_in_the_common_order():
 def test_repeated_opening_repeats_only_the_intent_and_an_older_one_is_ignored():
     core = rounds.RoundCore()
     start_training(core, 2)
-    assert core.step(create_opening(2)) == [Intent(2, SELECTION.example_counts, [], None)]
+    assert core.step(create_opening(2)) == [Intent(2, SELECTION.example_counts, [], None, [0])]
     assert core.step(create_opening(1)) == []
 
 

@@ -28,6 +28,15 @@ class LiveBlob(msgspec.Struct, gc=False):
         return self.contribution.record.clinic if self.contribution else ""
 
     @property
+    def masked_contribution(self) -> Pending | None:
+        return self.contribution if self.contribution and self.contribution.record.masking else None
+
+    def list_possible_keepers(self) -> list[str]:
+        """Return the clinics that may have seeds of a masked contribution."""
+        pending = self.masked_contribution
+        return [self.author, *pending.list_share_indices()] if pending else []
+
+    @property
     def key(self) -> str:
         """Contributions with equal digests have separate pins and holders."""
         return self.contribution.record.contribution_id if self.contribution else self.digest

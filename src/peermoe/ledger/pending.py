@@ -3,16 +3,31 @@
 import msgspec
 
 from peermoe.blobs.merge_rule import MergeInput
-from peermoe.ledger.records import ContributionSaved
+from peermoe.ledger.records import ContributionSaved, Masking
+from peermoe.model.aggregation import SHARE_COUNT
 
 
-class Pending(msgspec.Struct, gc=False):
+class Pending(msgspec.Struct, gc=False, omit_defaults=True):
     """A saved contribution that is unmerged, or is an input of a remainder that release 0.2 has left."""
 
     record: ContributionSaved
     sequence: int
     holders: tuple[str, ...]
     base_merge_count: int
+    # The sequence of the record that has sealed it, or 0.
+    batch: int = 0
+    # Each clinic that has been assigned a key share since the save, with the share's index.
+    later_key_holders: tuple[tuple[str, int], ...] = ()
+
+    @property
+    def masking(self) -> Masking:
+        assert self.record.masking
+        return self.record.masking
+
+    def list_share_indices(self) -> dict[str, int]:
+        """Return the index of the key share of each clinic that may ever have received one."""
+        indices = {name: position % SHARE_COUNT for position, name in enumerate(self.masking.key_holders)}
+        return indices | dict(self.later_key_holders)
 
     def build_merge_input(self, head_merge_count: int) -> MergeInput:
         record, staleness = self.record, head_merge_count - self.base_merge_count

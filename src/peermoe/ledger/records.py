@@ -249,6 +249,7 @@ class ContributionSaved(_Record, frozen=True, kw_only=True, gc=False, tag="contr
     norm: float
     # Submitted through the API, which makes the clinic a lasting member of the expert's cohort.
     is_external: bool = False
+    masking: Masking | None = None
 
     def list_lookup_keys(self) -> list[str]:
         """A retry finds the record by its identity, or from another clinic by its delta."""
@@ -266,6 +267,27 @@ class ContributionRefused(_Record, frozen=True, kw_only=True, tag="contribution_
     base_digest: str
     digest: str
     code: str
+
+
+class BatchSealed(_Record, frozen=True, kw_only=True, tag="batch_sealed"):
+    """Fixes the one sum in which these masked contributions are opened. Its sequence names the batch."""
+
+    expert: int
+    lineage: int
+    contribution_ids: tuple[str, ...]
+    multipliers: tuple[int, ...]
+    # The value of 1 in the opened sum.
+    unit: float
+
+
+class KeyShareAssigned(_Record, frozen=True, kw_only=True, tag="key_share_assigned"):
+    """Precedes the transfer of the share, so that no later coordinator sends the clinic a different one."""
+
+    expert: int
+    lineage: int
+    contribution_id: str
+    clinic: str
+    share_index: int
 
 
 class MergedContribution(msgspec.Struct, frozen=True, gc=False):
@@ -504,6 +526,8 @@ Record = (
     | TokenRevoked
     | TrainersChanged
     | ContributionLost
+    | BatchSealed
+    | KeyShareAssigned
 )
 
 

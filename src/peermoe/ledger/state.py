@@ -10,7 +10,7 @@ import msgspec
 from peermoe.blobs import merge_rule
 from peermoe.blobs.codec import LOW_RANK
 from peermoe.errors import RefusalError
-from peermoe.ledger import records
+from peermoe.ledger import records, seals
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.blobs import BlobTable, Remainder
 from peermoe.ledger.deltas import DeltaIndex
@@ -74,6 +74,8 @@ class Lineage(msgspec.Struct, kw_only=True):
     merged_authors: set[str] = set()
     example_counts: ExampleCountIndex = msgspec.field(default_factory=ExampleCountIndex)
     pending: dict[str, Pending] = {}
+    # By sequence, while all their contributions are unmerged.
+    batches: dict[int, records.BatchSealed] = {}
     norm_history: merge_rule.NormHistory = merge_rule.NO_HISTORY
 
 
@@ -308,9 +310,21 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.ContributionRefused():
                 self.deltas.add_record(self.sequence + 1, record)
             case records.ContributionLost():
-                unmerged = self._get_chain(record.expert, record.lineage).pending
-                _check_rule(record.contribution_id in unmerged, "the contribution is not pending", record)
-                self.deltas.forget_save(unmerged.pop(record.contribution_id).record)
+                chain = self._get_chain(record.expert, record.lineage)
+                _check_rule(record.contribution_id in chain.pending, "not pending", record)
+                self.deltas.forget_save((lost := chain.pending.pop(record.contribution_id)).record)
+                chain.batches.pop(lost.batch, None)
+            case records.BatchSealed():
+                chain = self._get_chain(record.expert, record.lineage)
+                _check_violation(seals.describe_seal_violation(record, chain.pending), record)
+                chain.batches[self.sequence + 1] = record
+                for identity in record.contribution_ids:
+                    chain.pending[identity].batch = self.sequence + 1
+            case records.KeyShareAssigned():
+                chain = self._get_chain(record.expert, record.lineage)
+                _check_violation(seals.describe_share_violation(record, chain.pending), record)
+                pending = chain.pending[record.contribution_id]
+                pending.later_key_holders += ((record.clinic, record.share_index),)
             case records.VersionCommitted():
                 self._commit_version(record)
             case records.VersionRolledBack():
@@ -491,6 +505,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         self.keys.setdefault(role, {}).setdefault(name, set()).add(key)
 
     def _revoke_node(self, record: records.NodeRevoked) -> None:
+        batches = (batch for chain in self.lineages.values() for batch in chain.batches.values())
+        sealed_ids = {identity for batch in batches for identity in batch.contribution_ids}
+        _check_rule(sealed_ids.isdisjoint(record.retired_contributions), "a contribution is sealed", record)
         self.keys.get(record.role, {}).pop(record.name, None)
         self.revoked_keys.update(record.keys)
         self.invitations.add_revocation(self.sequence + 1, record)
@@ -530,6 +547,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             _reject_record("wrong lineage", record)
         self._check_holders(record.holders, clinic, record)
         _check_rule(self.domains.is_spread(record.holders, clinic), "the holders share a domain", record)
+        _check_violation(seals.describe_masking_violation(record.masking, clinic, record.is_external), record)
         try:
             base = self.check_base(record.lineage, record.base_version, record.base_digest)
         except RefusalError as error:
@@ -558,17 +576,17 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_rule(len(merged_ids) == len(record.contributions), "a contribution is listed twice", record)
         _check_rule(merged_ids <= chain.pending.keys(), "a contribution is not saved and unmerged", record)
         _check_rule(
-            all(0 < entry.coefficient <= 1 for entry in record.contributions), "bad coefficient", record
-        )
-        _check_rule(
             not merged_ids or self.domains.is_spread(record.holders), "the roots share a domain", record
         )
+        _check_violation(seals.describe_merge_violation(record, chain.pending, chain.batches), record)
         is_merge = bool(merged_ids) or record.expert == SHARED
         _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
         added_ids = set(parent.remainder_ids).intersection(record.added_remainder_ids)
         is_lacked = len(added_ids) == len(record.added_remainder_ids)
         _check_rule(is_lacked, "an added remainder is not missing from the parent", record)
         merged = [chain.pending.pop(entry.contribution_id) for entry in record.contributions]
+        for sequence in {entry.batch for entry in merged} - {0}:
+            del chain.batches[sequence]
         remainder_ids = tuple(key for key in parent.remainder_ids if key not in added_ids)
         if record.defers_parent_remainder and parent.remainder_digest:
             table = self.blob_tables.setdefault(record.expert, BlobTable())
@@ -634,6 +652,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_rule(is_known, "a remainder is not retained", record)
         if not record.replaces_lost_head:
             chain.pending.clear()
+            chain.batches.clear()
             chain.min_base_version = record.version
         if norm_history := target.norm_history or record.norm_history:
             chain.norm_history = norm_history
@@ -830,6 +849,10 @@ def create_state(genesis: records.NetworkCreated) -> LedgerState:
 def _check_rule(condition: bool, rule: str, subject: object) -> None:
     if not condition:
         _reject_record(rule, subject)
+
+
+def _check_violation(violation: str, record: Record) -> None:
+    _check_rule(not violation, violation, record)
 
 
 def _reject_record(rule: str, subject: object) -> NoReturn:

@@ -141,6 +141,8 @@ class Intent(_Message, frozen=True):
     # None if unchanged since the last Intent on this connection, except in the first of a series of
     # selections without experts. Always None if the selection has failed.
     usage: dict[int, Count] | None
+    # The experts that the clinic expects to select in the next round.
+    next_experts: list[int] = []
 
 
 class Withdraw(_Message, frozen=True):
@@ -485,15 +487,19 @@ class RoundOpen(_Message, frozen=True):
     deadline_s: float
     # Set if the clinic has already contributed some of the round's experts.
     max_expert_count: int | None = None
+    # Trained even if not selected, because saved contributions to them lack the authors for a batch.
+    required_experts: list[int] = []
 
 
 class Assignment(_Message, frozen=True):
-    """Ranked holders of each expert to train. One whose contribution is already saved is absent."""
+    """Ranked holders of each expert to train. One that is already saved or has too few authors is absent."""
 
     round: int
     holders: dict[int, list[Peer]]
     # In a masked network, their `Hello.unmasking_key`, unless this session has had it.
     keys: dict[str, PublicKey] = {}
+    # Experts that still await further authors. A later assignment decides them.
+    undecided_experts: list[int] = []
 
 
 class Holders(_Message, frozen=True, omit_defaults=True):

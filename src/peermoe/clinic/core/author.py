@@ -299,10 +299,9 @@ class AuthorCore:
             elif candidates is not None:
                 # No other inbound clinic was live at the time of the assignment, as during a reconnection.
                 self._request_holders(submission)
-            else:
-                self._resolve_submission(
-                    submission, RefusalError("conflicting_contribution", "the identity is used")
-                )
+            elif submission.pin.expert not in self._assignment.undecided_experts:
+                reason = "the identity is used, or too few clinics train the expert"
+                self._resolve_submission(submission, RefusalError("unassigned", reason))
 
     def _withdraw_unsubmitted(self) -> None:
         """A new coordinator repeats the assignment, and knows of no earlier withdrawal.

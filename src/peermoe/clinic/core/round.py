@@ -193,6 +193,9 @@ class RoundCore:
 
     def _start_training(self, opening: RoundOpen, selection: Selection) -> Iterator[Effect]:
         """Training does not wait for the assignment of holders, which arrives before the first update."""
+        if opening.required_experts and selection.shared:
+            required = {expert: max(selection.usage.get(expert, 0), 1) for expert in opening.required_experts}
+            selection = replace(selection, example_counts=required | selection.example_counts)
         experts = [expert for expert in opening.upload_order if expert in selection.example_counts]
         if opening.max_expert_count:
             offset = opening.round * opening.max_expert_count % max(len(experts), 1)
@@ -211,7 +214,8 @@ class RoundCore:
         if is_idle and not self._has_reported_idle:
             usage = selection.usage
         self._has_reported_idle = is_idle
-        return Intent(self.round_number, selection.example_counts, sorted(self.followed), usage)
+        next_experts = sorted(selection.next_experts)
+        return Intent(self.round_number, selection.example_counts, sorted(self.followed), usage, next_experts)
 
     def _advance_closing(self, closing: RoundClosing) -> Iterator[Effect]:
         if self._trainer in (TrainerState.OVERDUE, TrainerState.HUNG):

@@ -22,7 +22,7 @@ from peermoe.coordinator.core.holdings import Reports
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.pending import Pending
-from peermoe.protocol.control import Merge, MergeResult, StartSum
+from peermoe.protocol.control import AuthoriseBatch, Merge, MergeResult, StartSum
 from peermoe.transport.endpoint import Peer
 
 # The fan-in is chosen so that a tree node downloads its partial sums within this many seconds. One more tree
@@ -38,6 +38,8 @@ class HeldContribution(msgspec.Struct, gc=False):
     pending: Pending
     reports: Reports
     holders: tuple[Peer, ...]
+    # If it is masked, the seeds of each holder.
+    known_seeds: tuple[int, ...] = ()
 
     def create_term(self, coefficient: float, omits_buffers: bool = False) -> Term:
         record, reports = self.pending.record, self.reports
@@ -49,6 +51,7 @@ class HeldContribution(msgspec.Struct, gc=False):
             self.holders,
             reports.access_key,
             omits_buffers,
+            known_seeds=self.known_seeds,
         )
 
 
@@ -74,11 +77,13 @@ def find_source(context: Context, expert: int, digest: str, size: int) -> BlobSo
     return BlobSource(digest, size, tuple(peers)) if peers or is_seeded else None
 
 
-def plan_reduction(context: Context, terms: Sequence[Term], roots: Sequence[str]) -> SumNode:
+def plan_reduction(
+    context: Context, terms: Sequence[Term], roots: Sequence[str], batches: Sequence[SumNode] = ()
+) -> SumNode:
     sum_size, members = context.codec.typical_sum_size, context.fleet.members
     downlink = min(members[root].downlink_mbps for root in roots[:2]) * BYTES_PER_MEGABIT
     fan_in = int(min(max(_MAX_GATHER_TIME_S * downlink / sum_size, _MIN_FAN_IN), _MAX_FAN_IN))
-    return build_reduction(terms, roots, fan_in, sum_size)
+    return build_reduction(terms, roots, fan_in, sum_size, batches)
 
 
 class RootTimes:
@@ -106,6 +111,7 @@ class Attempt:
         )
         for child in plan.root.children:
             context.outbox.send_message(child.reducers[0].name, StartSum(child))
+        self._authorise_batches(plan.root)
         self._add_roots(roots)
 
     def handle_result(self, root: str, result: MergeResult) -> None:
@@ -150,6 +156,15 @@ class Attempt:
 
     def list_input_digests(self) -> set[str]:
         return {term.digest for term in self.terms} | {source.digest for source in self.plan.list_sources()}
+
+    def _authorise_batches(self, node: SumNode) -> None:
+        """Unlike a plan, this message leaves only after the commit of the batch's seal."""
+        if node.batch:
+            message = AuthoriseBatch(compute_plan_hash(node))
+            for name in node.batch.keys:
+                self._context.outbox.send_message(name, message)
+        for child in node.children:
+            self._authorise_batches(child)
 
     def _add_roots(self, roots: Sequence[str]) -> None:
         message = Merge(self.plan)

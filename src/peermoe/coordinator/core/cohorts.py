@@ -3,8 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
+from peermoe.coordinator.core.authors import find_usage
+from peermoe.coordinator.core.cohort_sizes import limit_change, list_corrections
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.ledger.records import ClinicsMoved, LineageClosed, LineageSplit, VersionCommitted
 from peermoe.ledger.state import LedgerState, Version
@@ -39,7 +40,7 @@ def find_largest_lineages(context: Context) -> tuple[list[int], bool]:
         member = context.fleet.members.get(name)
         followed = {*state.followed.get(name, ()), *(member.followed if member else ())}
         for expert, lineage in zip(experts, state.iterate_lineages(name, experts), strict=True):
-            is_used = expert in followed or (_find_usage(member, expert) if member else None)
+            is_used = expert in followed or (find_usage(member, expert) if member else None)
             # Only a user of an expert leaves its root lineage.
             if is_used or (is_used is None and lineage != expert):
                 user_counts[lineage] += 1
@@ -51,16 +52,6 @@ def find_largest_lineages(context: Context) -> tuple[list[int], bool]:
 
     largest = list_largest(user_counts)
     return largest, largest == list_largest(user_counts + unknown_counts)
-
-
-def _find_usage(member: Member, expert: int) -> bool | None:
-    """Return whether the clinic routes notes to `expert`, or None if it has not said so in this epoch."""
-    health = member.health
-    if member.usage:
-        return expert in member.usage
-    if health and health.used_experts is not None:
-        return bool(int.from_bytes(health.used_experts, "little") >> expert & 1)
-    return False if health and not health.is_training else None
 
 
 def require_numbers(context: Context, clinic: str, min_versions: Mapping[int, int]) -> None:
@@ -80,8 +71,10 @@ def require_numbers(context: Context, clinic: str, min_versions: Mapping[int, in
 def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
     state = context.state
     for change in changes:
-        _apply_change(context, change)
+        _apply_change(context, change, is_limited=state.genesis.is_masked)
     for move in _list_revoked_moves(state):
+        _apply_change(context, move)
+    for move in list_corrections(context) if state.genesis.is_masked else ():
         _apply_change(context, move)
     populated = {lineage for assigned in state.assignments.values() for lineage in assigned.values()}
     for lineage, chain in list(state.lineages.items()):
@@ -97,14 +90,24 @@ def renumber_heads(context: Context, repairer: Repairer, *, may_commit: bool) ->
     Without `may_commit`, this only requests the copies that the new version needs.
     """
     state = context.state
-    for lineage, chain in state.lineages.items():
+    for lineage in state.lineages:
         head = state.get_head(lineage)
-        has_author = any(state.get_lineage(name, chain.expert) == lineage for name in head.authors)
-        if (chain.pending or not has_author) and head.number >= context.required_numbers.get(lineage, 0):
+        is_required = head.number < context.required_numbers.get(lineage, 0)
+        if not (is_required or _has_blocked_author(state, lineage)):
             continue
         if (holders := repairer.gather_holders(lineage, head)) and may_commit:
             _commit_empty_version(context, lineage, head, holders)
             context.heads.publish_head(lineage)
+
+
+def _has_blocked_author(state: LedgerState, lineage: int) -> bool:
+    """Whether a member's contribution on the head is retired, and no other can be merged without it."""
+    chain, head = state.lineages[lineage], state.get_head(lineage)
+    return all(item.record.masking and not item.batch for item in chain.pending.values()) and any(
+        state.get_lineage(name, chain.expert) == lineage
+        and not state.find_pending(name, chain.expert, head.number)
+        for name in head.authors
+    )
 
 
 def move_clinics(context: Context, expert: int, lineage: int, clinics: Sequence[str]) -> None:
@@ -125,7 +128,7 @@ def _list_revoked_moves(state: LedgerState) -> list[Move]:
     return [Move(expert, expert, clinics) for expert, clinics in names.items()]
 
 
-def _apply_change(context: Context, change: Split | Move) -> None:
+def _apply_change(context: Context, change: Split | Move, *, is_limited: bool = False) -> None:
     """Commit `change`, unless the head of its lineage lacks two confirmed holders.
 
     The matcher sees the unchanged cohorts in the next round, and may propose the change again.
@@ -138,6 +141,8 @@ def _apply_change(context: Context, change: Split | Move) -> None:
     clinics = [
         clinic for clinic in change.clinics if (state.get_lineage(clinic, expert) == lineage) == is_split
     ]
+    if is_limited:
+        clinics = limit_change(context, change, clinics)
     head = state.get_head(lineage)
     confirmed = context.holdings.find_digest_holders(expert, head.blob_digest)
     holders = sorted(

@@ -1,9 +1,11 @@
 """The state that the coordinator's rules share."""
 
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.coordinator.core.authors import AuthorAdmission
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.heads import HeadPublisher
 from peermoe.coordinator.core.holdings import Holdings
+from peermoe.coordinator.core.keepers import KeyDirectory
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.placement import Placement
 from peermoe.coordinator.core.selections import Selections
@@ -19,6 +21,8 @@ class Context:
         self.selections = Selections(state)
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)
+        self.authors = AuthorAdmission(state, self.fleet)
+        self.keys = KeyDirectory(self.fleet)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec.typical_size)
         # lineage -> a version number that its head is to reach, because a client has seen it elsewhere
         self.required_numbers: dict[int, int] = {}

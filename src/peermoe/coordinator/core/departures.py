@@ -8,16 +8,18 @@ from collections.abc import Iterator
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.key_shares import find_keepers
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.errors import RefusalError
 from peermoe.ledger.live_blobs import describe_contribution
 from peermoe.ledger.records import NodeRevoked
 from peermoe.ledger.state import LedgerState
+from peermoe.masking.shares import can_unmask
 from peermoe.protocol.control import KeysRevoked
 
 
 def create_revocation(state: LedgerState, name: str, reason: str, keeps_contributions: bool) -> NodeRevoked:
-    """Return the record that revokes every key of a clinic or witness."""
+    """Return the record that revokes every key of a clinic or witness. A sealed contribution stays."""
     role = next((role for role in ("clinic", "witness") if name in state.keys.get(role, {})), None)
     if role is None:
         raise RefusalError("unknown_node", f"no clinic or witness named {name!r} has an unrevoked key")
@@ -25,7 +27,7 @@ def create_revocation(state: LedgerState, name: str, reason: str, keeps_contribu
         pending.record.contribution_id
         for chain in state.lineages.values()
         for pending in chain.pending.values()
-        if role == "clinic" and pending.record.clinic == name and not keeps_contributions
+        if role == "clinic" and pending.record.clinic == name and not (keeps_contributions or pending.batch)
     ]
     keys = tuple(sorted(state.keys[role][name]))
     return NodeRevoked(name=name, role=role, keys=keys, reason=reason, retired_contributions=tuple(retired))
@@ -41,6 +43,7 @@ def commit_revocation(context: Context, record: NodeRevoked) -> None:
 
 class Departures:
     def __init__(self, context: Context, replicas: ReplicaIndex) -> None:
+        self._context = context
         self._state = context.state
         self._fleet = context.fleet
         self._replicas = replicas
@@ -87,13 +90,19 @@ class Departures:
             verified.pop(holder, None)
 
     def _iterate_unverified(self, clinic: str) -> Iterator[tuple[str, list[str]]]:
-        """Yield the digest and the other holders of each blob that none of those has verified."""
+        """Yield the digest and the other holders of each blob that too few of those have verified."""
         verified = self._verified.setdefault(clinic, defaultdict(set))
         for blob, holders in self._replicas.list_other_copies(clinic):
-            # A revocation retires only unmerged contributions.
-            is_retiring = blob.is_merge_input and self._fleet.is_retiring(blob.author)
-            if not (is_retiring or any(blob.digest in verified[name] for name in holders)):
-                yield blob.digest, holders
+            pending = blob.contribution
+            if pending and blob.is_merge_input and not pending.batch and self._fleet.is_retiring(blob.author):
+                continue
+            confirmed = [name for name in holders if blob.digest in verified[name]]
+            if pending and pending.record.masking:
+                is_kept = can_unmask(find_keepers(self._context, pending, confirmed.__contains__).values())
+            else:
+                is_kept = bool(confirmed)
+            if not is_kept:
+                yield blob.digest, [name for name in holders if name not in confirmed]
 
     def _has_work(self, clinic: str) -> bool:
         """Whether repair still needs a leaving clinic, or one of its contributions can still be merged."""

@@ -76,5 +76,10 @@ class FailureDomains:
             for name in names
         )
 
+    def has_three_domains(self) -> bool:
+        """Whether at least three declared domains have a clinic that can hold."""
+        named = (names for domain, names in self._inbound_names.items() if domain)
+        return bool(self.declared) and sum(any(map(self._can_hold, names)) for names in named) >= 3
+
     def count_domains(self, names: Iterable[str]) -> int:
         return len({self.declared.get(name) or (name,) for name in names})

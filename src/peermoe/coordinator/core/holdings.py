@@ -8,16 +8,24 @@ from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import format_contribution_id
-from peermoe.protocol.control import Discard, Release
+from peermoe.masking.shares import ALL_SEEDS, can_unmask
+from peermoe.protocol.control import Discard, Held, Release
 
 
 class Reports(dict[str, float]):
     """One pin's reported norm, by clinic. A contribution's access key enters plans, never the ledger."""
 
-    __slots__ = ("access_key", "first_round", "pin", "size")
+    __slots__ = ("access_key", "first_round", "key_shares", "pin", "size")
 
     def __init__(self, pin: Pin, first_round: int = 0) -> None:
         self.pin, self.access_key, self.size, self.first_round = pin, b"", 0, first_round
+        # Of a masked contribution: each holder's latest report.
+        self.key_shares: dict[str, Held] = {}
+
+    def list_seed_sets(self) -> dict[str, int]:
+        """Return the seeds of a masked contribution that each reporter has. Its author keeps all."""
+        seed_sets = {name: held.known_seeds for name, held in self.key_shares.items() if name in self}
+        return seed_sets | {self.pin.clinic: ALL_SEEDS} if self.pin.clinic in self else seed_sets
 
 
 class Holdings:
@@ -94,6 +102,9 @@ class Holdings:
         state, pin = self._state, reports.pin
         if pending := state.find_pending(pin.clinic, pin.expert, pin.base_version):
             is_held = all(name in reports and self._fleet.is_reachable(name) for name in pending.holders)
+            # A third key share may be needed to survive the loss of the author, or of its failure domain.
+            if pending.record.masking and (pin.clinic not in reports or self._fleet.domains.declared):
+                return set()
             return reports.keys() - {pin.clinic, *pending.holders} if is_held else set()
         is_unsaved = state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False
         if not is_unsaved or reports.first_round == state.round_number:
@@ -124,7 +135,8 @@ class Holdings:
     def is_contribution_lost(self, pending: Pending) -> bool:
         """Whether its author and holders have connected in this epoch or are revoked, and none has a copy."""
         record, joined = pending.record, self._state.joined_sequences
-        if self.get_reports(Pin(record.expert, record.base_version, record.digest, record.clinic)):
+        reports = self.get_reports(Pin(record.expert, record.base_version, record.digest, record.clinic))
+        if can_unmask(reports.list_seed_sets().values()) if record.masking else reports:
             return False
         return all(
             name in self._fleet.members or name not in joined for name in (record.clinic, *pending.holders)

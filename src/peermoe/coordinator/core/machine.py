@@ -484,11 +484,13 @@ class CoordinatorMachine:
 
     def _handle_intent(self, member: Member, intent: control.Intent) -> None:
         self._check_experts(
-            [*intent.example_counts, *intent.followed, *(intent.usage or ())], allows_shared=False
+            [*intent.example_counts, *intent.followed, *intent.next_experts, *(intent.usage or ())],
+            allows_shared=False,
         )
         if intent.usage is not None:
             member.usage = intent.usage
         self._context.selections.add_intent(member, intent)
+        self._context.authors.add_forecast(member, intent)
         has_notes = member.health and member.health.is_training and member.health.note_count
         # A selection that has failed has neither counts nor usage.
         if has_notes and (intent.example_counts or intent.usage is not None):

@@ -20,13 +20,17 @@ from peermoe.coordinator.core.attempts import (
     list_held_contributions,
     plan_reduction,
 )
+from peermoe.coordinator.core.batches import list_openable_contributions, plan_batches
 from peermoe.coordinator.core.carried import Remainders, find_remainders
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.key_shares import needs_outbound_author, request_share
 from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Version
+from peermoe.masking.shares import can_unmask
+from peermoe.model.aggregation import MIN_TERM_COUNT
 from peermoe.protocol.control import Merged, MergeFailed, MergeResult, Replicate
 
 _MAX_PLANS = 4
@@ -53,6 +57,12 @@ class _Merge:
         holder_lists = {term.holders for term in self.attempt.terms}
         holder_lists.update(source.holders for source in self.plan.list_sources() if source.holders)
         return [{holder.name for holder in holders} for holders in holder_lists]
+
+    @cached_property
+    def keeper_sets(self) -> list[dict[str, int]]:
+        """The seeds of each holder of each masked input, likewise."""
+        terms = {(term.holders, term.known_seeds): term for term in self.attempt.terms if term.known_seeds}
+        return [term.get_keepers() for term in terms.values()]
 
 
 @dataclass(frozen=True)
@@ -91,15 +101,19 @@ class MergeTracker:
     def list_merging_lineages(self) -> set[int]:
         return self._merges.keys() | self._retries.keys() | self._awaiting_space.keys()
 
-    def list_mergeable_contributions(
-        self, lineage: int, excluded: Container[str] = ()
+    def has_mergeable_contributions(self, lineage: int) -> bool:
+        return bool(self._list_mergeable_contributions(lineage, (), self._context.fleet.is_reachable))
+
+    def _list_mergeable_contributions(
+        self, lineage: int, excluded: Container[str], is_usable: Callable[[str], bool]
     ) -> list[HeldContribution]:
-        """Return the lineage's saved contributions that a live peer holds."""
+        """Return the unmasked ones with a live holder, and the masked ones that `is_usable` peers open."""
         pending = self._state.lineages[lineage].pending
-        items = [item for key, item in pending.items() if key not in excluded]
+        items = [item for key, item in pending.items() if key not in excluded and not item.record.masking]
         if (fleet := self._context.fleet).revocations:
             items = [item for item in items if not fleet.is_retiring(item.record.clinic)]
-        return list_held_contributions(self._context, items)
+        masked = list_openable_contributions(self._context, lineage, excluded, is_usable)
+        return list_held_contributions(self._context, items) + masked
 
     def start_merge(
         self,
@@ -114,37 +128,50 @@ class MergeTracker:
             partial(self._send_plan, lineage, saved_share, excluded, plan_count),
         )
         upload_times_s = []
-        for pin in self._list_author_only_pins(lineage):
-            if candidates := context.placement.rank_holders(pin.clinic, lineage):
-                context.outbox.send_message(pin.clinic, Replicate([pin], candidates, 2))
-                megabits = context.holdings.get_reports(pin).size / BYTES_PER_MEGABIT
-                upload_times_s.append(megabits / context.fleet.members[pin.clinic].uplink_mbps)
+        for pin in filter(self._request_author_copy, self._list_author_only_pins(lineage)):
+            megabits = context.holdings.get_reports(pin).size / BYTES_PER_MEGABIT
+            upload_times_s.append(megabits / context.fleet.members[pin.clinic].uplink_mbps)
         if upload_times_s:
             self._retries[lineage] = context.fleet.now + STALL_S + max(upload_times_s), send_plan
         else:
             send_plan()
 
     def _list_author_only_pins(self, lineage: int) -> list[Pin]:
-        """Return the saved contributions of which no live node but the author has a copy."""
-        holdings, is_live = self._context.holdings, self._context.fleet.is_live
-        contributions = self._state.lineages[lineage].pending.values()
-        lost = {names for names in {item.holders for item in contributions} if not any(map(is_live, names))}
-        pins = [get_pending_pin(item) for item in contributions if item.holders in lost] if lost else []
-        return [pin for pin in pins if list(filter(is_live, holdings.get_reports(pin))) == [pin.clinic]]
+        """Return the saved contributions that no merge can read until their live author sends them again."""
+        context, is_live = self._context, self._context.fleet.is_live
+        pins = []
+        for item in self._state.lineages[lineage].pending.values():
+            if item.record.masking:
+                is_needed = needs_outbound_author(context, item)
+            else:
+                is_needed = not any(map(is_live, item.holders)) and [item.record.clinic] == list(
+                    filter(is_live, context.holdings.get_reports(get_pending_pin(item)))
+                )
+            pins += [get_pending_pin(item)] if is_needed else []
+        return pins
+
+    def _request_author_copy(self, pin: Pin) -> bool:
+        context, pending = self._context, self._state.find_pending(pin.clinic, pin.expert, pin.base_version)
+        assert pending
+        if pending.record.masking:
+            return bool(request_share(context, pending, 0))
+        if candidates := context.placement.rank_holders(pin.clinic, pending.record.lineage):
+            context.outbox.send_message(pin.clinic, Replicate([pin], candidates, 2))
+        return bool(candidates)
 
     def _send_plan(self, lineage: int, saved_share: float, excluded: frozenset[str], plan_count: int) -> None:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
-        mergeable = self.list_mergeable_contributions(lineage, excluded)
+        mergeable = self._list_mergeable_contributions(lineage, excluded, context.fleet.is_reachable)
         parent = self._find_parent(chain.expert, head)
         roots = context.placement.complete_roots(context.placement.list_first_holders(lineage))
         if parent is None and (isolated := self._list_isolated_roots(chain.expert, head)):
             roots, peers = isolated, tuple(context.fleet.list_peers(isolated))
             parent = BlobSource(head.blob_digest, self._get_package_size(head), peers)
-            mergeable = [
-                held for held in mergeable if context.fleet.isolated_names.intersection(held.reports)
-            ]
+            names = context.fleet.isolated_names
+            mergeable = self._list_mergeable_contributions(lineage, excluded, names.__contains__)
+            mergeable = [held for held in mergeable if names.intersection(held.reports)]
         if not mergeable:
-            failure = "no holder of a saved contribution is reachable"
+            failure = self._describe_unmergeable(lineage)
         elif parent is None:
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
         elif len(roots) < 2 or self._is_space_in_use():
@@ -156,8 +183,13 @@ class MergeTracker:
             failure = "fewer than two peers can hold the result"
         else:
             terms, clipped, norm_history = self._weigh_contributions(lineage, mergeable, saved_share)
+            batches = plan_batches(context, lineage, terms, roots)
+            terms = [term for term in terms if not term.known_seeds]
+            if not (terms or batches):
+                self._on_outcome(MergeOutcome(lineage, failure=self._describe_unmergeable(lineage)))
+                return
             remainders = find_remainders(context, chain.expert, head)
-            root = plan_reduction(context, terms, roots)
+            root = plan_reduction(context, terms, roots, batches)
             plan = MergePlan(chain.expert, parent, remainders.sources, root, lineage, head.number)
             self._merges[lineage] = _Merge(
                 plan,
@@ -171,6 +203,13 @@ class MergeTracker:
             )
             return
         self._on_outcome(MergeOutcome(lineage, failure=failure))
+
+    def _describe_unmergeable(self, lineage: int) -> str:
+        pending = self._state.lineages[lineage].pending.values()
+        is_unsealed = all(item.record.masking and not item.batch for item in pending)
+        if is_unsealed and len({item.record.clinic for item in pending}) < MIN_TERM_COUNT:
+            return "the saved contributions await further authors for a batch"
+        return "no holder of a saved contribution is reachable"
 
     def is_freeing_space(self) -> bool:
         return self._retention.is_freeing_space()
@@ -323,7 +362,11 @@ class MergeTracker:
         return True
 
     def _has_lost_input(self, merge: _Merge) -> bool:
-        return any(map(self._context.fleet.absent_names.issuperset, merge.holder_sets))
+        absent = self._context.fleet.absent_names
+        return any(map(absent.issuperset, merge.holder_sets)) or not all(
+            can_unmask(seeds for name, seeds in keepers.items() if name not in absent)
+            for keepers in merge.keeper_sets
+        )
 
     def _replan_merge(self, merge: _Merge, reason: str) -> None:
         lineage = merge.plan.lineage
@@ -343,7 +386,11 @@ class MergeTracker:
         is_current = self._state.get_head(plan.lineage).number == plan.parent_version
         fleet = self._context.fleet
         if not (is_current and coefficients.keys() <= pending.keys()) or (
-            fleet.revocations and any(fleet.is_retiring(pending[key].record.clinic) for key in coefficients)
+            fleet.revocations
+            and any(
+                fleet.is_retiring(pending[key].record.clinic) and not pending[key].batch
+                for key in coefficients
+            )
         ):
             self._replan_merge(merge, "a rollback or a revocation overtook the plan")
             return

@@ -10,7 +10,14 @@ from peermoe.protocol import control
 from peermoe.protocol.control import CoordinatorMessage
 
 # All that an excluded clinic receives. Without heads, it cannot name a new version to its peers.
-_HOLDER_TYPES = (control.Welcome, control.Replicate, control.Release, control.Discard, control.KeysRevoked)
+_HOLDER_TYPES = (
+    control.Welcome,
+    control.Replicate,
+    control.SendShare,
+    control.Release,
+    control.Discard,
+    control.KeysRevoked,
+)
 
 
 class Output(NamedTuple):

@@ -6,12 +6,21 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
+from peermoe.coordinator.core.batches import retire_lost_contribution
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.keepers import choose_masked_holders
+from peermoe.coordinator.core.key_shares import (
+    find_keepers,
+    find_staying_keepers,
+    is_protected,
+    request_share,
+)
 from peermoe.coordinator.core.replicas import Deficit, ReplicaIndex
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import POLL_S
 from peermoe.ledger.live_blobs import LiveBlob, describe_blob
-from peermoe.ledger.records import ContributionLost, HoldersChanged, RemainderLost
+from peermoe.ledger.pending import Pending
+from peermoe.ledger.records import HoldersChanged, RemainderLost
 from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Version
 from peermoe.protocol.control import Replicate
@@ -107,9 +116,7 @@ class Repairer:
             if state.round_number - lost_round < _MAX_LOST_ROUND_COUNT or self._awaits_reports():
                 continue
             if blob.contribution and blob.is_merge_input:
-                self._context.outbox.append_record(
-                    ContributionLost(expert=expert, lineage=blob.lineage, contribution_id=blob.key)
-                )
+                retire_lost_contribution(self._context, blob.contribution)
             # A running merge may add the remainder, and its record would then break a ledger rule.
             elif not any(lineage in merging_lineages for lineage in state.list_lineages(expert)):
                 self._drop_remainders(blob)
@@ -183,6 +190,9 @@ class Repairer:
         grace_s = POLL_S if blob.is_merge_input and blob.version else _GRACE_S
         if not (self.has_allowance or (blob.is_merge_input and self._state.is_round_open)):
             grace_s = math.inf
+        if pending := blob.masked_contribution:
+            self._repair_key_shares(blob, pending, grace_s)
+            return
         held_count = sum(self._may_return(name, confirmed, grace_s) for name in blob.holders)
         # The second copy of a release is recorded without waiting for the third.
         count = count if held_count >= 2 else 2
@@ -198,6 +208,53 @@ class Repairer:
             # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
             silent = [name for name in intact if is_background and name not in holders]
             self.record_holders(blob, (*holders, *silent[:_MAX_SILENT_HOLDERS]))
+
+    def _repair_key_shares(self, blob: LiveBlob, pending: Pending, grace_s: float) -> None:
+        context, fleet, pin = self._context, self._fleet, get_pending_pin(pending)
+        unconnected = (name for name in blob.list_possible_keepers() if name not in fleet.members)
+        if any(self._may_return(name, (), min(grace_s, _GRACE_S)) for name in unconnected):
+            return
+
+        def may_return(name: str) -> bool:
+            is_author = name == blob.author and name not in fleet.revocations
+            return (
+                fleet.get_absence_s(name) < grace_s if is_author else self._may_return(name, [name], grace_s)
+            )
+
+        if is_protected(context, pending, find_keepers(context, pending, may_return)):
+            return
+        keepers = find_staying_keepers(context, pending)
+        holders = choose_masked_holders(fleet, keepers, blob.author)
+        if holders and not keepers.keys() >= set(pending.holders):
+            self.record_holders(blob, holders)
+        if is_protected(context, pending, keepers):
+            self._complete_request(pin)
+        elif (request := self._find_due_request(pin)) and request_share(
+            context, pending, request.attempt_count
+        ):
+            self._record_request(pin, request)
+
+    def _complete_request(self, pin: Pin) -> None:
+        if self._requests.pop(pin, None):
+            self._completed_at = self._fleet.now
+
+    def _find_due_request(self, pin: Pin, is_background: bool = False) -> _Request | None:
+        request = self._requests.get(pin, _Request())
+        if request.is_background and not is_background:
+            # The earlier request may be at the end of its source's queue.
+            request = request._replace(next_at=-math.inf, backoff_count=0)
+        if self._fleet.now < request.next_at:
+            return None
+        if request.attempt_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(request.sent_at):
+            # An overdue request would be forgotten, and then count as a first one.
+            self._requests[pin] = self._requests[pin]._replace(next_at=self._fleet.now)
+            return None
+        return request
+
+    def _record_request(self, pin: Pin, previous: _Request, is_background: bool = False) -> None:
+        now, backoff_count = self._fleet.now, min(previous.backoff_count + 1, _MAX_BACKOFF_COUNT)
+        next_at = now + _GRACE_S / 2 * 2**previous.backoff_count
+        self._requests[pin] = _Request(next_at, previous.attempt_count + 1, backoff_count, is_background, now)
 
     def _list_sources(self, blob: LiveBlob, confirmed: list[str], excluded: Collection[str]) -> list[str]:
         """The author is the last source, because its uplink may be slow."""
@@ -228,20 +285,12 @@ class Repairer:
         holders = [name for name in confirmed if name != blob.author and self.replicas.is_eligible(name)]
         chosen = self._fleet.domains.choose_holders(holders, blob.author, count)
         if len(chosen) >= count:
-            if self._requests.pop(pin, None):
-                self._completed_at = self._fleet.now
+            self._complete_request(pin)
             return chosen
-        request = self._requests.get(pin, _Request())
-        next_at, request_count, backoff_count, was_background, sent_at = request
-        if was_background and not is_background:
-            # The earlier request may be at the end of its source's queue.
-            next_at, backoff_count = -math.inf, 0
-        if self._fleet.now < next_at or not (sources := self._list_sources(blob, confirmed, excluded)):
+        sources = self._list_sources(blob, confirmed, excluded)
+        if not (sources and (request := self._find_due_request(pin, is_background))):
             return None
-        if request_count >= _FREE_ATTEMPT_COUNT and not self._admit_repeat(sent_at):
-            # An overdue request would be forgotten, and then count as a first one.
-            self._requests[pin] = request._replace(next_at=self._fleet.now)
-            return None
+        request_count = request.attempt_count
         source = sources[request_count % len(sources)]
         if self._request_counts[sources[0]] >= max_request_count:
             return None
@@ -253,9 +302,5 @@ class Repairer:
             self._context.outbox.send_message(
                 source, Replicate([pin], candidates, count - len(chosen), is_background)
             )
-            next_at = self._fleet.now + _GRACE_S / 2 * 2**backoff_count
-            backoff_count = min(backoff_count + 1, _MAX_BACKOFF_COUNT)
-            self._requests[pin] = _Request(
-                next_at, request_count + 1, backoff_count, is_background, self._fleet.now
-            )
+            self._record_request(pin, request, is_background)
         return None

@@ -5,6 +5,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.key_shares import find_staying_keepers, is_protected
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger import records
 from peermoe.ledger.live_blobs import LiveBlob, describe_blob, list_live_blobs
@@ -64,7 +65,7 @@ class ReplicaIndex:
         for expert in sorted(experts.union(self._deficits)):
             deficits = self._deficits.pop(expert, [])
             updated = (
-                self._scan_expert(expert, trusted, {item.blob.key for item in deficits})
+                self._scan_expert(expert, trusted, unchecked, {item.blob.key for item in deficits})
                 if expert in experts
                 else (self._find_deficit(item.blob) if item.depends_on_reports else item for item in deficits)
             )
@@ -118,10 +119,12 @@ class ReplicaIndex:
         return set(filter(self.is_eligible, set[str]().union(*self._holders.values())))
 
     def is_needed(self, holder: str) -> bool:
-        """Whether something that `holder` holds of record has fewer than two eligible holders."""
+        """Whether a blob of `holder` has fewer than two eligible holders, or too few key shares."""
         return any(
-            holder in blob.holders and not is_lost and self.count_confirmed(blob) < _COPY_COUNT
+            holder in blob.list_possible_keepers()
+            or (holder in blob.holders and self.count_confirmed(blob) < _COPY_COUNT)
             for blob, is_lost, *_ in self.list_deficits()
+            if not is_lost
         )
 
     def count_confirmed(self, blob: LiveBlob) -> int:
@@ -193,6 +196,10 @@ class ReplicaIndex:
             return
         holders = getattr(record, "holders", ())
         self._holders[expert].update(holders)
+        if type(record) is records.BatchSealed:
+            return
+        if type(record) is records.ContributionSaved and record.masking:
+            self._holders[expert].update(record.masking.key_holders, [record.clinic])
         is_merge = isinstance(record, records.VersionCommitted) and record.step_digest is not None
         # The holders of a save or a merge are live, but one may be leaving.
         if not (
@@ -203,7 +210,7 @@ class ReplicaIndex:
             self._unscanned_experts.add(expert)
 
     def _scan_expert(
-        self, expert: int, trusted: set[str], deficient_keys: set[str]
+        self, expert: int, trusted: set[str], unchecked: set[str], deficient_keys: set[str]
     ) -> Iterator[Deficit | None]:
         """A blob whose holders are all in `trusted` has kept its reports since the last scan."""
         holders = self._holders[expert] = set()
@@ -216,11 +223,15 @@ class ReplicaIndex:
             )
             if is_improvable:
                 self._improvable_experts.add(expert)
-            is_trusted = blob.holders and trusted.issuperset(blob.holders)
+            holders.update(keepers := blob.list_possible_keepers())
+            is_trusted = blob.holders and trusted.issuperset(blob.holders) and unchecked.isdisjoint(keepers)
             if is_improvable or not is_trusted or (deficient_keys and blob.key in deficient_keys):
                 yield self._find_deficit(blob)
 
     def _find_deficit(self, blob: LiveBlob) -> Deficit | None:
+        if pending := blob.masked_contribution:
+            is_held = is_protected(self._context, pending, find_staying_keepers(self._context, pending))
+            return None if is_held else Deficit(blob, self.is_lost(blob), True, _COPY_COUNT)
         eligible, reporters = set(filter(self.is_eligible, blob.holders)), self.find_reporters(blob)
         count = self.count_required_copies(blob)
         if len(eligible.intersection(reporters)) >= count and not self.needs_other_domain(blob, count):

@@ -1,6 +1,7 @@
 """One round: who is awaited, when each lineage seals, and when each clinic is done."""
 
 import enum
+import itertools
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -60,6 +61,8 @@ class _Participant:
     unserved: set[int] = field(default_factory=set)
     # expert -> the candidates that were assigned to hold its contribution
     holders: dict[int, list[Peer]] = field(default_factory=dict)
+    # expert -> its example count, while its lineage awaits further authors
+    undecided: dict[int, int] = field(default_factory=dict)
 
 
 class Round:
@@ -100,6 +103,8 @@ class Round:
         # Clinics with a contribution that is neither saved nor withdrawn, and those with none left.
         self._saving: set[str] = set()
         self._saved: set[str] = set()
+        # Clinics whose assignment has changed since it was last sent.
+        self._reassigned: set[str] = set()
         # No later round trains, so this one waits for stragglers until its deadline.
         self._is_last = is_last
         self._saving_timer = self.create_timer()
@@ -143,9 +148,23 @@ class Round:
             }
             if replacements:
                 participant.holders = participant.holders | replacements
-                self._context.outbox.send_message(clinic, Assignment(self.number, participant.holders))
+                self._reassigned.add(clinic)
                 reassigned += [(clinic, expert) for expert in replacements]
+        self.send_assignments()
         return reassigned
+
+    def send_assignments(self) -> None:
+        for clinic in sorted(self._reassigned):
+            participant = self.participants[clinic]
+            peers = itertools.chain(*participant.holders.values()) if self._state.genesis.is_masked else ()
+            message = Assignment(
+                self.number,
+                dict(participant.holders),
+                keys=self._context.keys.take_new_keys(clinic, peers),
+                undecided_experts=sorted(participant.undecided),
+            )
+            self._context.outbox.send_message(clinic, message)
+        self._reassigned.clear()
 
     def postpone_deadlines(self, delay_s: float) -> None:
         self._outage_s += delay_s
@@ -234,7 +253,8 @@ class Round:
     def is_contribution_due(self, clinic: str, expert: int) -> bool:
         """Whether a participant has announced a contribution that this round's merge can still include."""
         entry = self._lineages[self._state.get_lineage(clinic, expert)]
-        return entry.stage is _COLLECTING and clinic in entry.unsaved
+        is_announced = clinic in entry.unsaved or expert in self.participants[clinic].undecided
+        return entry.stage is _COLLECTING and is_announced
 
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
@@ -248,9 +268,37 @@ class Round:
                 clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
             )
             self._not_serving.add(clinic)
-        state, rank_holders = self._state, self._context.placement.rank_holders
-        holders, entries, unsaved = {}, [], []
-        for expert, example_count in intent.example_counts.items():
+        participant.holders, participant.undecided = {}, {}
+        if self._state.genesis.is_masked:
+            self._admit_intent(clinic, participant, intent.example_counts)
+        else:
+            self._await_contributions(clinic, participant, intent.example_counts)
+            self.send_assignments()
+
+    def _admit_intent(self, clinic: str, participant: _Participant, example_counts: dict[int, int]) -> None:
+        """A masked contribution is assigned only once its lineage has the authors for a batch."""
+        authors, admitted, counts = self._context.authors, [], {}
+        for expert, example_count in example_counts.items():
+            lineage = self._state.get_lineage(clinic, expert)
+            if clinic in self._state.get_head(lineage).authors or self._is_merged(clinic, lineage):
+                counts[expert] = example_count
+            elif authors.is_trainable(clinic, expert) and not (
+                self._is_last and self._lineages[lineage].stage is not _COLLECTING
+            ):
+                participant.undecided[expert] = example_count
+                admitted += [(name, lineage) for name in authors.add_author(clinic, lineage)]
+        self._await_contributions(clinic, participant, counts)
+        self._decide_authors(admitted, is_admitted=True)
+
+    def _decide_authors(self, authors: Iterable[tuple[str, int]], *, is_admitted: bool) -> None:
+        for clinic, lineage in authors:
+            participant, expert = self.participants[clinic], self._lineages[lineage].expert
+            if example_count := participant.undecided.pop(expert, None):
+                self._await_contributions(clinic, participant, {expert: example_count} if is_admitted else {})
+
+    def _await_contributions(self, clinic: str, participant: _Participant, counts: dict[int, int]) -> None:
+        state, entries, unsaved = self._state, [], []
+        for expert, example_count in counts.items():
             lineage = state.get_lineage(clinic, expert)
             entries.append(entry := self._lineages[lineage])
             entry.weights[clinic] = example_count
@@ -261,14 +309,13 @@ class Round:
                 entry.unsaved.add(clinic)
             # What comes too late for this round's merge enters the next.
             if entry.stage is _COLLECTING or not self._is_merged(clinic, lineage):
-                holders[expert] = rank_holders(clinic, lineage)
+                participant.holders[expert] = self._context.placement.rank_holders(clinic, lineage)
         if unsaved:
             participant.untrained.update(unsaved)
             participant.unsaved.update(unsaved)
             self._saving.add(clinic)
         self._add_experts(clinic, participant, entries)
-        participant.holders = holders
-        self._context.outbox.send_message(clinic, Assignment(self.number, holders))
+        self._reassigned.add(clinic)
 
     def handle_decided_contribution(self, clinic: str, message: Declare, is_saved: bool) -> None:
         expert, base_version = message.declaration.expert, message.declaration.base_version
@@ -342,6 +389,7 @@ class Round:
         self.has_all_intents = self.has_all_intents or is_overdue or self._awaiting_intent <= unawaited
         if not self.has_all_intents:
             return
+        self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
         for lineage, entry in collecting.items():
             if is_overdue or (
                 entry.unsaved <= unawaited

@@ -10,11 +10,14 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
+from peermoe.coordinator.core.keepers import choose_masked_holders, list_keepers, survives_one_failure
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import ContributionRefused, ContributionSaved, format_contribution_id
+from peermoe.ledger.seals import describe_masking_violation
 from peermoe.ledger.state import RuleViolationError
+from peermoe.masking.norms import verify_norm
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
 
@@ -67,8 +70,17 @@ class SaveTracker:
     def handle_declare(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
         pin = declaration.get_pin(clinic)
-        if self._answer_if_decided(pin, message):
+        if self._answer_if_decided(pin, message) or self._refuse_late_work(pin, message):
             return
+        if declaration.masking:
+            # The author has masked the same delta again, for other holders.
+            waiting = self._declarations[clinic]
+            for key, other in list(waiting.items()):
+                if (key.expert, key.base_version) == (
+                    pin.expert,
+                    pin.base_version,
+                ) and other.declaration.masking:
+                    del waiting[key]
         if message.is_fsynced:
             reports, declarations = self._holdings.add_report(clinic, pin, 0.0), self._declarations[clinic]
             pin = reports.pin if reports else pin
@@ -83,6 +95,8 @@ class SaveTracker:
 
     def handle_held(self, clinic: str, held: Held) -> None:
         reports = self._holdings.add_report(clinic, held.pin, held.norm, held.access_key, held.size)
+        if reports and (held.known_seeds or clinic in reports.key_shares):
+            reports.key_shares[clinic] = held
         if reports and len(reports) >= 2:
             self.try_save(reports)
 
@@ -96,6 +110,7 @@ class SaveTracker:
         if clinic not in self._state.joined_sequences:
             self._revoked_sequence = self._state.sequence
         self._declarations.pop(clinic, None)
+        self._context.keys.forget_session(clinic)
         self._waiting = {key: item for key, item in self._waiting.items() if item[1].pin.clinic != clinic}
 
     def handle_history(self, answer: HistoryRead) -> None:
@@ -114,11 +129,17 @@ class SaveTracker:
 
     def _save_contribution(self, reports: Reports, message: Declare) -> None:
         pin, declaration = reports.pin, message.declaration
-        holders = self._context.fleet.domains.choose_holders(
-            self._holdings.list_contribution_holders(pin), pin.clinic
-        )
+        candidates, fleet = self._holdings.list_contribution_holders(pin), self._context.fleet
+        if declaration.masking:
+            keepers = list_keepers(reports, {pin.clinic, *candidates}.__contains__)
+            is_protected = survives_one_failure(fleet, keepers)
+            holders = choose_masked_holders(fleet, keepers, pin.clinic) if is_protected else ()
+        else:
+            holders = fleet.domains.choose_holders(candidates, pin.clinic)
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
+            return
+        if (norm := self._find_norm(reports, message, holders)) is None:
             return
         record = ContributionSaved(
             contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
@@ -131,7 +152,8 @@ class SaveTracker:
             holders=holders,
             example_count=declaration.example_count,
             is_external=declaration.is_external,
-            norm=_round_norm(max(reports[holders[0]], reports[holders[1]])),
+            norm=_round_norm(norm),
+            masking=declaration.masking,
         )
         try:
             sequence = self._context.outbox.append_record(record)
@@ -140,6 +162,34 @@ class SaveTracker:
                 raise
         else:
             self._send_receipt(pin, message, sequence, record, record.is_external)
+
+    def _find_norm(self, reports: Reports, message: Declare, holders: tuple[str, ...]) -> float | None:
+        """Return None unless the holders have verified it. A false one is refused."""
+        declaration, fleet = message.declaration, self._context.fleet
+        if not declaration.masking:
+            return max(reports[holders[0]], reports[holders[1]])
+        sketches = [(held.known_seeds, held.sketch) for held in reports.key_shares.values() if held.sketch]
+        try:
+            return verify_norm(declaration.norm, declaration.masking.unit, sketches)
+        except RefusalError as error:
+            fleet.record_problem(
+                fleet.members[reports.pin.clinic], self._state.round_number, error.code, str(error)
+            )
+            refusal = Refusal(declaration, error.code, str(error), number=message.number)
+            self._send_refusal(reports.pin, message, refusal)
+            return None
+
+    def _refuse_late_work(self, pin: Pin, message: Declare) -> bool:
+        """A trainer's update that has had no assignment needs the authors for a batch too."""
+        declaration, lineage = message.declaration, self._state.get_lineage(pin.clinic, pin.expert)
+        is_unassigned = not (declaration.is_external or declaration.masking or message.is_fsynced)
+        if not (self._state.genesis.is_masked and is_unassigned) or self._context.authors.accepts_late_work(
+            lineage
+        ):
+            return False
+        reason = f"too few clinics train lineage {lineage} for a batch"
+        self._send_refusal(pin, message, Refusal(declaration, "unassigned", reason))
+        return True
 
     def _send_holders(self, pin: Pin, message: Declare) -> None:
         fleet, placement = self._context.fleet, self._context.placement
@@ -151,8 +201,10 @@ class SaveTracker:
         candidates = fleet.list_peers(
             fleet.domains.spread_names(dict.fromkeys([*holding[:1], *names, *others]))
         )
+        is_masked = self._state.genesis.is_masked and not message.declaration.is_external
+        keys = self._context.keys.take_new_keys(pin.clinic, candidates if is_masked else ())
         self._context.outbox.send_message(
-            pin.clinic, Holders(message.declaration, candidates, message.number)
+            pin.clinic, Holders(message.declaration, candidates, message.number, keys=keys)
         )
 
     def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:
@@ -183,6 +235,10 @@ class SaveTracker:
                 state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
             )
             self._check_shared_version(declaration.shared_version)
+            if violation := describe_masking_violation(
+                declaration.masking, pin.clinic, declaration.is_external
+            ):
+                raise RefusalError("invalid_delta", violation)
         except _HistoryMissingError as missing:
             request = ReadHistory(next(self._request_ids), *missing.args)
             self._waiting[request.request_id] = request, _WaitingDeclaration(pin, message, self._answers)

@@ -4,6 +4,7 @@ import statistics
 from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.attempts import AttemptRegistry
@@ -197,6 +198,11 @@ class Scheduler:
             self._closing.deadline += delay_s
 
     def advance_round(self) -> None:
+        self._advance_phase()
+        if self.round:
+            self.round.send_assignments()
+
+    def _advance_phase(self) -> None:
         self.attempts.release_inputs()
         elapsed_s, self._advanced_at = self._fleet.now - self._advanced_at, self._fleet.now
         # The clinic whose return ends the wait is not late either.
@@ -308,7 +314,7 @@ class Scheduler:
             return "a rollback is in progress"
         if not self.has_training_left():
             is_due = self._fleet.now >= self._next_open_at
-            if not (is_due and any(map(self.merges.list_mergeable_contributions, self._state.lineages))):
+            if not (is_due and self._has_unmerged_work()):
                 return f"the limit of {self._config.limit} rounds is reached"
         elif self._fleet.now < self._next_open_at and self._requested_round <= self._state.round_number:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
@@ -317,6 +323,12 @@ class Scheduler:
         elif self.shared_sample_size is None:
             return "loading the shared parts"
         return ""
+
+    def _has_unmerged_work(self) -> bool:
+        """Whether a further round would merge a saved contribution."""
+        return self._context.authors.can_complete_leftovers() or any(
+            map(self.merges.has_mergeable_contributions, self._state.lineages)
+        )
 
     def _describe_start_wait(self) -> str:
         fleet = self._fleet
@@ -370,6 +382,8 @@ class Scheduler:
         self._context.heads.tree.rebuild_tree()
         if len(self._openings) == 1:
             self._context.placement.rebalance_groups()
+        if self._state.genesis.is_masked:
+            self._context.authors.start_round(record.training, self._is_round_resumed)
         sample_size = (self.shared_sample_size or 0) if record.training else 0
         self.shared_sample, self.unmasking_keys = choose_sample(live, record.round, sample_size)
         for member in self._fleet.members.values():
@@ -379,6 +393,8 @@ class Scheduler:
     def _send_round_open(self, current: Round, clinic: str) -> None:
         self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
+        if self._state.genesis.is_masked:
+            order = list(filter(partial(self._context.authors.is_trainable, clinic), self._upload_order))
         # A restarted clinic has forgotten what it trained in this round, and may select other experts.
         max_count = None
         if (participant := current.participants.get(clinic)) and participant.experts:
@@ -389,7 +405,9 @@ class Scheduler:
             max_count = max(self._state.genesis.model.experts_per_round - len(contributed), 0)
             order = [expert for expert in order if max_count and expert not in contributed]
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
-        message = RoundOpen(current.number, current.record.training, order, keys, self.deadline_s, max_count)
+        required = [item for item in self._context.authors.list_required_experts(clinic) if item in order]
+        is_training = current.record.training or bool(required)
+        message = RoundOpen(current.number, is_training, order, keys, self.deadline_s, max_count, required)
         self._context.outbox.send_message(clinic, message)
 
     def _list_unsaved_experts(self, clinic: str) -> set[int]:

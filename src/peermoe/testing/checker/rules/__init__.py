@@ -13,6 +13,7 @@ from peermoe.testing.checker.history import (
     select_events,
 )
 from peermoe.testing.checker.report import Report
+from peermoe.testing.checker.rules.batches import check_batches
 from peermoe.testing.checker.rules.durability import check_final_state, check_holdings
 from peermoe.testing.checker.rules.ledger import replay_ledger
 from peermoe.testing.checker.rules.reads import check_reads
@@ -38,6 +39,7 @@ def check_history(events: list[Event]) -> Report:
     check_holdings(select_events(events, HoldingProbe), ledger, timeline, report)
     check_weights(select_events(events, WeightSample), submissions, ledger, report)
     check_training(select_events(events, TrainingSample), ledger, report)
+    check_batches(ledger.records, report)
     check_traffic(events, ledger, report)
     check_final_state(next(iter(select_events(events, Footer)), None), ledger, report)
     return report

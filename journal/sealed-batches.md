@@ -1,0 +1,34 @@
+# A masked contribution enters one sum, fixed in the ledger
+
+## Problem
+
+A merge plan left before the commit, and was remade up to four times without the contributions that a root could not read. With masks, each plan opens
+a sum. Two sums that differ in one contribution reveal it to a root, and a failover or a revocation changed the set in the same way. In one run
+(preliminary study), 31% of the merges had fewer than three authors.
+
+## Decision
+
+`batch_sealed` lists the contributions, their integer multipliers and the sum's unit. The ledger's state rejects a second seal, a merge of a part of a batch
+or with other coefficients, and a revocation that retires a sealed term. A replan includes or omits whole batches, so one that is stalled blocks nothing.
+
+Plans still leave before the commit. Only `AuthoriseBatch`, without which no holder answers, follows it. The seal is appended in the flush that commits the
+lineage's last save, so it usually costs no commit of its own, and delays the opening by that one commit.
+
+| Option | Why not |
+|---|---|
+| Seal unmasked contributions too | One unreachable API delta would stall the others, for no secret. |
+| One batch for each merge | An opener would fetch all 1,000 blobs of a hot expert. One batch for each group keeps a holder at what it has received. Groups under 12 clinics join another. |
+| One batch for each triple of key holders (built first, and deleted) | A root with share 0 of one term and share 1 of the others can solve for the first one's missing seed. That needed a rule on indices, stable triples across rounds, and leftovers that pinned their holders. Once responders blind their answers, any set is safe, and none of that remains. |
+| Choose the sum's scale at each plan | A stalled batch could then get a staleness discount, but the ledger could check only proportions. Stalls are rare, and exact coefficients let the audit compare for equality. |
+| Reseal the rest of a batch whose term was destroyed | Nobody can prove that the first sum was never opened. It takes two lost disks, and the whole batch is retired. |
+
+A coefficient may exceed 1 for a contribution so small that its multiplier is the minimum of 1. Lowering the sum's unit instead would let one clinic
+with a tiny unit shrink the whole batch.
+
+## Key shares
+
+A clinic with two different shares has all three seeds. A coordinator that chose a substitute in memory could be replaced by one that chooses another index for
+the same clinic, so `key_share_assigned` commits before the share is sent. Before the save there is no record, and the author masks again with fresh seeds instead.
+
+A contribution is under-replicated unless every seed is in two failure domains, the author's included. So a wiped author is a deficit too, which it is not for
+an unmasked contribution.

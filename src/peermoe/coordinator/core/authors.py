@@ -1,0 +1,183 @@
+"""With masks, decides who contributes to a lineage in a round, so that each contribution finds a batch.
+
+Training never waits for it. The opening omits the lineages that the clinics' forecasts leave with too few
+authors, and an update whose lineage has too few after all gets no holders. See journal/few-authors.md.
+"""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Collection
+
+from peermoe.coordinator.core.fleet import Fleet, Member
+from peermoe.ledger.pending import Pending
+from peermoe.ledger.seals import get_min_author_count
+from peermoe.ledger.state import LedgerState
+from peermoe.model.aggregation import MIN_TERM_COUNT
+from peermoe.protocol.control import Intent
+
+# One further clinic is recruited for each round in which leftover work has stayed unsealed, up to this many.
+_MAX_EXTRA_RECRUIT_COUNT = 4
+
+
+class AuthorAdmission:
+    """Leftover work is a masked contribution that is still unsealed when a round opens."""
+
+    def __init__(self, state: LedgerState, fleet: Fleet) -> None:
+        self._state = state
+        self._fleet = fleet
+        # clinic -> a round, and the experts that it expects to select in it
+        self._forecasts: dict[str, tuple[int, list[int]]] = {}
+        # By the sequence of a lineage's oldest leftover: the rounds that have recruited authors for it.
+        self._recruitment_counts = Counter[int]()
+        self._min_author_count = MIN_TERM_COUNT
+        self._is_training = True
+        self._omitted_lineages: set[int] = set()
+        # clinic -> the experts that it must train for leftover work
+        self._recruits: dict[str, list[int]] = {}
+        self._admitted_lineages: set[int] = set()
+        # By lineage, until it has enough of them.
+        self._waiting_authors: dict[int, set[str]] = defaultdict(set)
+
+    def list_trainers(self) -> list[Member]:
+        return [
+            member
+            for member in self._fleet.members.values()
+            if (member.usage or (member.health and member.health.is_training and member.health.note_count))
+            and member.name in self._state.joined_sequences
+            and not (member.is_leaving or member.name in self._fleet.revocations)
+        ]
+
+    def get_min_count(self) -> int:
+        return get_min_author_count(len(self.list_trainers()))
+
+    def list_unsealed_contributions(self, lineage: int) -> list[Pending]:
+        return [
+            item
+            for item in self._state.lineages[lineage].pending.values()
+            if item.record.masking and not item.batch and not self._fleet.is_retiring(item.record.clinic)
+        ]
+
+    def add_forecast(self, member: Member, intent: Intent) -> None:
+        """A trainer that selects nothing may have failed, or may still be loading its notes."""
+        if intent.next_experts or not (member.health and member.health.is_training):
+            self._forecasts[member.name] = intent.round + 1, intent.next_experts
+
+    def start_round(self, is_training: bool, is_resumed: bool) -> None:
+        """The unsealed contributions of a resumed round have their other authors already."""
+        self._admitted_lineages.clear()
+        self._waiting_authors.clear()
+        self._is_training, self._recruits = is_training, {}
+        self._min_author_count = self.get_min_count()
+        leftovers, (expected, unknown_count) = self._list_leftovers(), self._list_expected_authors()
+        self._omitted_lineages = {
+            lineage
+            for lineage in self._state.lineages.keys() - leftovers.keys()
+            if len(expected[lineage]) + unknown_count < self._min_author_count
+        }
+        previous_counts, self._recruitment_counts = self._recruitment_counts, Counter()
+        for lineage, terms in leftovers.items() if not is_resumed else ():
+            extra_count = min(previous_counts[terms[0].sequence], _MAX_EXTRA_RECRUIT_COUNT)
+            self._recruitment_counts[terms[0].sequence] = extra_count + 1
+            count = self._min_author_count + extra_count - len(_list_authors(terms))
+            for name in self._rank_recruits(lineage, terms, expected[lineage])[: max(count, 0)]:
+                self._recruits.setdefault(name, []).append(self._state.lineages[lineage].expert)
+
+    def can_complete_leftovers(self) -> bool:
+        """Whether a further round would find the missing authors of a batch."""
+        return any(
+            len(authors := _list_authors(terms)) < MIN_TERM_COUNT
+            and len(authors) + len(self._rank_recruits(lineage, terms, ())) >= MIN_TERM_COUNT
+            for lineage, terms in self._list_leftovers().items()
+        )
+
+    def list_required_experts(self, clinic: str) -> list[int]:
+        return self._recruits.get(clinic, [])
+
+    def is_trainable(self, clinic: str, expert: int) -> bool:
+        """Whether the round's opening lets the clinic train the expert."""
+        if not self._is_training:
+            return expert in self.list_required_experts(clinic)
+        return self._state.get_lineage(clinic, expert) not in self._omitted_lineages
+
+    def list_users(self, expert: int) -> dict[int, list[str]]:
+        """Return by lineage the clinics that route notes to the expert, or have not reported their usage."""
+        state, users = self._state, defaultdict(list)
+        for name in sorted(state.joined_sequences.keys() - state.excluded_clinics.keys()):
+            member = self._fleet.members.get(name)
+            if member is None or find_usage(member, expert) is not False:
+                users[state.get_lineage(name, expert)].append(name)
+        return users
+
+    def accepts_late_work(self, lineage: int) -> bool:
+        """Whether a batch can follow a contribution that has had no assignment."""
+        return (
+            lineage in self._admitted_lineages
+            or bool(self.list_unsealed_contributions(lineage))
+            or len(self.list_users(self._state.lineages[lineage].expert)[lineage]) >= MIN_TERM_COUNT
+        )
+
+    def add_author(self, clinic: str, lineage: int) -> list[str]:
+        """Return the authors that this one admits, itself included. The others wait."""
+        if lineage in self._admitted_lineages:
+            return [clinic]
+        self._waiting_authors[lineage].add(clinic)
+        saved = _list_authors(self.list_unsealed_contributions(lineage))
+        min_count = MIN_TERM_COUNT if saved else self._min_author_count
+        if len(self._waiting_authors[lineage] | saved) < min_count:
+            return []
+        self._admitted_lineages.add(lineage)
+        return sorted(self._waiting_authors.pop(lineage))
+
+    def take_waiting_authors(self) -> list[tuple[str, int]]:
+        """Return each one's name and lineage. Call once no further author is awaited."""
+        waiting, self._waiting_authors = self._waiting_authors, defaultdict(set)
+        return [(name, lineage) for lineage, names in waiting.items() for name in sorted(names)]
+
+    def _list_leftovers(self) -> dict[int, list[Pending]]:
+        unsealed = {lineage: self.list_unsealed_contributions(lineage) for lineage in self._state.lineages}
+        return {lineage: terms for lineage, terms in unsealed.items() if terms}
+
+    def _list_expected_authors(self) -> tuple[dict[int, set[str]], int]:
+        """Return the live clinics that expect to select each lineage, and how many have no forecast."""
+        expected: dict[int, set[str]] = defaultdict(set)
+        unknown_count = 0
+        for member in self._fleet.list_live_members() if self._is_training else ():
+            round_number, experts = self._forecasts.get(member.name, (0, []))
+            if round_number != self._state.round_number:
+                unknown_count += 1
+                continue
+            for lineage in self._state.iterate_lineages(member.name, experts):
+                expected[lineage].add(member.name)
+        return expected, unknown_count
+
+    def _rank_recruits(self, lineage: int, terms: list[Pending], expected: Collection[str]) -> list[str]:
+        """Those who train the expert anyway come first, and then those with notes for it."""
+        state, expert = self._state, self._state.lineages[lineage].expert
+        excluded = _list_authors(terms) | state.get_head(lineage).authors
+
+        def rank_member(member: Member) -> tuple[bool, bool, bool, int]:
+            rotation = zlib.crc32(f"{member.name}/{lineage}/{state.round_number}".encode())
+            return member.is_stalled, member.name not in expected, expert not in member.usage, rotation
+
+        members = (
+            member
+            for member in self.list_trainers()
+            if member.is_live
+            and member.name not in excluded
+            and state.get_lineage(member.name, expert) == lineage
+        )
+        return [member.name for member in sorted(members, key=rank_member)]
+
+
+def find_usage(member: Member, expert: int) -> bool | None:
+    """Return whether the clinic routes notes to `expert`, or None if it has not said so in this epoch."""
+    health = member.health
+    if member.usage:
+        return expert in member.usage
+    if health and health.used_experts is not None:
+        return bool(int.from_bytes(health.used_experts, "little") >> expert & 1)
+    return False if health and not health.is_training else None
+
+
+def _list_authors(terms: list[Pending]) -> set[str]:
+    return {term.record.clinic for term in terms}

@@ -1,0 +1,144 @@
+"""Seals masked contributions into batches, and plans who opens each. See journal/sealed-batches.md."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
+from functools import cache
+
+from msgspec.structs import replace
+
+from peermoe.blobs.coordinates import choose_multipliers
+from peermoe.blobs.plan import SumNode, Term, create_batch_node
+from peermoe.coordinator.core.attempts import HeldContribution
+from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.keepers import list_keepers
+from peermoe.coordinator.core.saves import get_pending_pin
+from peermoe.ledger.pending import Pending
+from peermoe.ledger.records import BatchSealed, ContributionLost
+from peermoe.ledger.seals import compute_batch_coefficients
+from peermoe.masking.batches import (
+    MAX_BATCH_SIZE,
+    MAX_MULTIPLIER_SUM,
+    is_batch_concealing,
+    limit_coefficients,
+)
+from peermoe.masking.shares import can_unmask
+from peermoe.model.aggregation import MIN_TERM_COUNT, SHARE_COUNT
+
+# Fewer clinics with the same holders join another batch, because a larger sum hides more.
+_MIN_SEPARATE_CLINIC_COUNT = 12
+
+
+def list_openable_contributions(
+    context: Context, lineage: int, excluded: Container[str], is_usable: Callable[[str], bool]
+) -> list[HeldContribution]:
+    """Return the whole batches that usable peers can open, and the contributions that can form new ones."""
+    chain, fleet = context.state.lineages[lineage], context.fleet
+    # A whole group has the same holders.
+    list_peers = cache(lambda *names: tuple(fleet.list_peers(names)))
+    is_source = cache(lambda name: name in fleet.inbound_names and is_usable(name))
+    # By the sequence of their batch, which is 0 until they are sealed, and by their generation.
+    groups: dict[tuple[int, int], list[HeldContribution]] = defaultdict(list)
+    for identity, pending in chain.pending.items():
+        author = pending.record.clinic
+        if not pending.record.masking or identity in excluded:
+            continue
+        reports = context.holdings.get_reports(get_pending_pin(pending))
+        keepers = list_keepers(reports, is_source)
+        holders = {name: seeds for name, seeds in keepers.items() if name != author}
+        # Each listed author would cost a message, and a connection to the opener.
+        keepers = holders if can_unmask(holders.values()) else keepers
+        if can_unmask(keepers.values()) and (pending.batch or not fleet.is_retiring(author)):
+            names = sorted(keepers)
+            held = HeldContribution(
+                pending, reports, list_peers(*names), tuple(map(keepers.__getitem__, names))
+            )
+            groups[pending.batch, pending.masking.generation].append(held)
+
+    def is_complete(sequence: int, group: list[HeldContribution]) -> bool:
+        if not sequence:
+            return _count_clinics(held.pending for held in group) >= MIN_TERM_COUNT
+        return sequence in chain.batches and len(group) == len(chain.batches[sequence].contribution_ids)
+
+    return [held for (sequence, _), group in groups.items() if is_complete(sequence, group) for held in group]
+
+
+def plan_batches(
+    context: Context, lineage: int, terms: Iterable[Term], roots: Collection[str]
+) -> list[SumNode]:
+    """Seal the masked `terms` that are in no batch yet, and return a node for each of their batches.
+
+    A batch keeps its terms and coefficients for good. Only its openers differ from plan to plan.
+    """
+    chain, members = context.state.lineages[lineage], context.fleet.members
+    masked = {term.contribution_id: term for term in terms if term.known_seeds}
+    for group in _partition_contributions(
+        item for item in map(chain.pending.__getitem__, masked) if not item.batch
+    ):
+        _seal_batch(context, group, [masked[item.record.contribution_id].coefficient for item in group])
+    nodes = []
+    for batch in chain.batches.values():
+        if batch.contribution_ids[0] not in masked:
+            continue
+        coefficients = compute_batch_coefficients(batch, chain.pending)
+        batch_terms = [
+            replace(masked[identity], coefficient=coefficients[identity], multiplier=multiplier)
+            for identity, multiplier in zip(batch.contribution_ids, batch.multipliers, strict=True)
+        ]
+        names = sorted({peer.name for holders in {term.holders for term in batch_terms} for peer in holders})
+        generation = chain.pending[batch.contribution_ids[0]].masking.generation
+        keys = {name: members[name].unmasking_key for name in names}
+        nodes.append(create_batch_node(batch_terms, batch.unit, generation, keys, roots))
+    return nodes
+
+
+def retire_lost_contribution(context: Context, lost: Pending) -> None:
+    """The rest of its batch is retired too, because their sum without it would overlap the sealed one."""
+    expert, lineage = lost.record.expert, lost.record.lineage
+    for identity, item in list(context.state.lineages[lineage].pending.items()):
+        if item is lost or (lost.batch and item.batch == lost.batch):
+            context.outbox.append_record(
+                ContributionLost(expert=expert, lineage=lineage, contribution_id=identity)
+            )
+
+
+def _seal_batch(context: Context, group: Sequence[Pending], coefficients: Sequence[float]) -> None:
+    clinics, units = [item.record.clinic for item in group], [item.masking.unit for item in group]
+    limited = limit_coefficients(clinics, coefficients, units)
+    multipliers, unit = choose_multipliers(limited, units, MAX_MULTIPLIER_SUM)
+    # Rounding must not raise a coefficient above 1, unless the term is a single step of the sum.
+    multipliers = [min(item, max(int(own / unit), 1)) for item, own in zip(multipliers, units, strict=True)]
+    if is_batch_concealing(clinics, multipliers):
+        context.outbox.append_record(
+            BatchSealed(
+                expert=group[0].record.expert,
+                lineage=group[0].record.lineage,
+                contribution_ids=tuple(item.record.contribution_id for item in group),
+                multipliers=tuple(multipliers),
+                unit=unit,
+            )
+        )
+
+
+def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[Pending]]:
+    """Yield one batch for each basis and group of holders, so that an opener has its terms already."""
+    by_holders: dict[tuple[int, frozenset[str]], list[Pending]] = defaultdict(list)
+    for item in contributions:
+        by_holders[item.masking.generation, frozenset(item.masking.key_holders[:SHARE_COUNT])].append(item)
+    groups: dict[tuple[int, frozenset[str]], list[Pending]] = {}
+    for (generation, holders), group in sorted(by_holders.items(), key=lambda item: -_count_clinics(item[1])):
+        overlaps = {key: len(key[1] & holders) for key in groups if key[0] == generation}
+        if overlaps and _count_clinics(group) < _MIN_SEPARATE_CLINIC_COUNT:
+            groups[max(overlaps, key=overlaps.__getitem__)] += group
+        else:
+            groups[generation, holders] = group
+    for group in groups.values():
+        # Each part gets an equal number of every clinic's contributions.
+        group.sort(key=lambda item: item.record.clinic)
+        part_count = math.ceil(len(group) / MAX_BATCH_SIZE)
+        parts = (group[index::part_count] for index in range(part_count))
+        yield from (part for part in parts if _count_clinics(part) >= MIN_TERM_COUNT)
+
+
+def _count_clinics(contributions: Iterable[Pending]) -> int:
+    return len({item.record.clinic for item in contributions})
