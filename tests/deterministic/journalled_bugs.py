@@ -63,7 +63,7 @@ JOURNALLED_BUGS = {
         f"{_COORDINATOR}.service.CoordinatorService._flush_outputs", "view.wall_clock_offset)", "offset)"
     ),
     "revocation-trusts-silent-holder": SourceEdit(
-        f"{_CORE}.departures.Departures._iterate_unverified", "verified[name].issuperset(digests)", "True"
+        f"{_CORE}.departures.Departures._iterate_unverified", "blob.digest in verified[name]", "True"
     ),
     "disk-limit-stops-merges": SourceEdit(
         f"{_CORE}.retention.RetentionLimiter._lacks_space", "if free_count == len(names) or", "if True or"

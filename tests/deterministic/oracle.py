@@ -106,6 +106,10 @@ class Oracle:
             if not any(pin.digest == digest for pin in self._nodes[name].pins)
         ]
 
+    def list_head_holders(self):
+        heads = [chain[-1] for chain in self.chains.values() if chain]
+        return [self.blob_holders[head.expert, get_blob_digest(head)] for head in heads]
+
     def _list_head_blobs(self):
         heads = [chain[-1] for chain in self.chains.values() if chain]
         digests = [(head.expert, get_blob_digest(head)) for head in heads]

@@ -194,8 +194,9 @@ class Repairer:
             self._repair_key_shares(blob, pending, grace_s)
             return
         held_count = sum(self._may_return(name, confirmed, grace_s) for name in blob.holders)
-        # The second copy of a release is recorded without waiting for the third.
-        count = count if held_count >= 2 else 2
+        # The third copy of a release waits for the second. A new release's also waits for the allowance.
+        if held_count < 2 or not (self.has_allowance or len(blob.holders) >= count):
+            count = 2
         is_held = held_count >= count
         if is_held and not self.replicas.needs_other_domain(blob, count):
             return
