@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch, Reduce
-from peermoe.blobs.plan import SumNode, Term, build_reduction
-from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
+from peermoe.blobs.plan import UNAVAILABLE_CODE, SumNode, Term, build_reduction
+from peermoe.blobs.reducer import Reducer, check_coverage
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Worker
@@ -89,7 +89,7 @@ class ReducerNode:
             cache_bytes=0,
             slot_count=256,
         )
-        self.reducer = Reducer(self._exchange, codec, network.tasks, worker)
+        self.reducer = Reducer(self._exchange, codec, network.tasks, worker, None)
 
     async def _read_blob(self, digest):
         return self.blobs.get(digest)

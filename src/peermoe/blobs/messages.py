@@ -8,6 +8,7 @@ import msgspec
 from peermoe.blobs.access import PUBLIC, AccessKey
 from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
+from peermoe.masking.shares import ShareIndex
 from peermoe.transport.endpoint import Peer
 from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY
 
@@ -55,6 +56,8 @@ class OfferedBlob(msgspec.Struct, frozen=True, array_like=True):
     # The flow that follows the request. With 0 the holder pulls the blob over the same connection.
     push_id: Annotated[int, msgspec.Meta(ge=0, le=0xFFFFFFFF)] = 0
     access_key: AccessKey = PUBLIC
+    # Of a masked contribution, for a holder that the ledger has assigned a share. They are not forwarded.
+    seeds: dict[ShareIndex, bytes] = {}
 
 
 class Store(_Request, frozen=True):
@@ -75,6 +78,13 @@ class Reduce(_Request, frozen=True):
 
     node: SumNode
     priority: PriorityValue
+
+
+class SumSeeds(_Request, frozen=True):
+    """Answered with a `PartialSum`: the responder's part of the batch's masks that the caller lacks."""
+
+    node: SumNode
+    responders: list[str]
 
 
 class PartialSum(msgspec.Struct, frozen=True, array_like=True):

@@ -14,6 +14,9 @@ from peermoe.masking.primitives import PublicKey
 from peermoe.masking.shares import SeedSet
 from peermoe.transport.endpoint import Peer
 
+# The code of a refusal whose message is the id of a contribution that no holder delivers.
+UNAVAILABLE_CODE = "contribution_unavailable"
+
 ROOT_COUNT = 3
 # Up to this size, a third copy of a contribution costs less than a retry or a root's download.
 MAX_SMALL_CONTRIBUTION_BYTES = 256 << 10
@@ -35,6 +38,14 @@ class Term(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults
     # In a batch: the integer that replaces `coefficient`, and the seeds that each of `holders` has.
     multiplier: int = 0
     known_seeds: tuple[SeedSet, ...] = ()
+
+    @property
+    def clinic(self) -> str:
+        return self.contribution_id.rsplit(":", 2)[0]
+
+    @property
+    def expert(self) -> int:
+        return int(self.contribution_id.rsplit(":", 2)[1])
 
     def get_keepers(self) -> dict[str, int]:
         return {peer.name: seeds for peer, seeds in zip(self.holders, self.known_seeds, strict=False)}

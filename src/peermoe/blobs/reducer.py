@@ -5,19 +5,25 @@ import contextlib
 import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import accumulate, chain, islice, pairwise
 from typing import NamedTuple, TypeVar
 
-import msgspec
+import numpy as np
 
-from peermoe.blobs.download import Source, Transfer, create_transfer
-from peermoe.blobs.exchange import BlobExchange, Offer
+from peermoe.blobs.codec import MAX_MAGNITUDE
+from peermoe.blobs.download import Transfer, create_transfer
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.mask_sums import MaskSums
 from peermoe.blobs.messages import PartialSum, Priority, Reduce, Sources
-from peermoe.blobs.plan import SumNode, Term, compute_plan_hash
-from peermoe.blobs.store import compute_digest
+from peermoe.blobs.partial_sums import MAX_SMALL_SUM_BYTES, offer_sum, receive_sum
+from peermoe.blobs.plan import UNAVAILABLE_CODE, Batch, SumNode, Term, compute_plan_hash
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
+from peermoe.masking.batches import decode_sum
+from peermoe.masking.contribution import MaskedBlob
+from peermoe.masking.ring import RingVector
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import TaskOwner, Worker, discard_futures, wait_for_first_result
 from peermoe.transport.connection import BulkData
@@ -27,15 +33,10 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# The code of a refusal whose message is the id of a contribution that no holder delivers.
-UNAVAILABLE_CODE = "contribution_unavailable"
-
-# Contributions are summed in batches of this size, while the next batch is read.
-_BATCH_BYTES = 6 << 20
+# Contributions are summed in chunks of this size, while the next chunk is read.
+_CHUNK_BYTES = 6 << 20
 # Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
 _MAX_LEAF_BYTES, _MIN_LEAF_SLOT_COUNT = 48 << 20, 2
-# Up to this size a sum is cheaper to compute twice than to wait for a stall to be detected.
-_MAX_REDUNDANT_SUM_BYTES = 1 << 20
 
 
 class Sum(NamedTuple):
@@ -64,8 +65,10 @@ class Reducer:
         codec: UpdateCodec,
         tasks: TaskOwner,
         worker: Worker,
+        mask_sums: MaskSums,
     ) -> None:
         self.worker = worker
+        self._mask_sums = mask_sums
         self._exchange = exchange
         self._codec = codec
         self._tasks = tasks
@@ -77,14 +80,7 @@ class Reducer:
         reach_crash_point("reducer.before_sum")
         transfer, contribution_ids = await self._encode_node(request.node, request.priority)
         reach_crash_point("reducer.after_sum")
-        if transfer.size <= _MAX_REDUNDANT_SUM_BYTES:
-            reply = PartialSum(transfer.digest, transfer.size, contribution_ids, bytes(transfer.data))
-            return BulkData(memoryview(msgspec.msgpack.encode(reply)), request.priority)
-        # The offer must exist before the reply leaves, which is before a new task first runs.
-        offer, registration = Offer(transfer, request.priority), contextlib.ExitStack()
-        registration.enter_context(self._exchange.offer_blob(offer))
-        self._tasks.start_task(_withdraw_idle_offer(offer, registration))
-        return PartialSum(transfer.digest, transfer.size, contribution_ids)
+        return offer_sum(self._exchange, self._tasks, transfer, contribution_ids)
 
     def start_sum(
         self, node: SumNode, priority: int = Priority.MERGE
@@ -102,7 +98,10 @@ class Reducer:
         )
         total, contribution_ids = self._codec.create_sum(), [term.contribution_id for term in node.terms]
         try:
-            await self._add_batches(total, _split_batches(node.terms), priority)
+            if node.batch:
+                await self._open_batch(total, node, node.batch, priority)
+            else:
+                await self._add_terms(node.terms, partial(self._add_contributions, total), priority)
             while sums:
                 result = await sums.popleft()
                 await self._run_pass(1, self._codec.add_sum, total, result.transfer.data)
@@ -111,19 +110,55 @@ class Reducer:
         finally:
             discard_futures(sums)
 
-    async def _add_batches(self, total: UpdateSum, batches: Sequence[Sequence[Term]], priority: int) -> None:
-        unread = chain.from_iterable(batches)
+    def _add_contributions(
+        self, total: UpdateSum, terms: Sequence[Term], blobs: Sequence[memoryview]
+    ) -> None:
+        add_terms = (
+            self._codec.add_without_buffers if terms[0].omits_buffers else self._codec.add_contributions
+        )
+        add_terms(total, [(blob, term.coefficient) for term, blob in zip(terms, blobs, strict=True)])
+
+    async def _open_batch(self, total: UpdateSum, node: SumNode, batch: Batch, priority: int) -> None:
+        shape = self._mask_sums.get_shape(node)
+        masked = RingVector.create_zeros(shape)
+
+        def add_masked_terms(terms: Sequence[Term], blobs: Sequence[memoryview]) -> None:
+            for term, blob in zip(terms, blobs, strict=True):
+                masked.add_vector(MaskedBlob(blob, shape).read_vector(), term.multiplier)
+
+        def add_opened_sum(mask_sum: RingVector) -> None:
+            masked.add_vector(mask_sum, -1)
+            opened = decode_sum(masked, sum(term.multiplier for term in node.terms), batch.unit)
+            self._codec.add_integers(total, batch.generation, opened.values, opened.unit)
+            # A sum of only some terms' buffers would be a second sum.
+            if not any(term.omits_buffers for term in node.terms):
+                buffers = opened.buffers.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
+                self._codec.add_buffers(total, buffers, 1.0)
+
+        mask_sum = asyncio.ensure_future(self._mask_sums.obtain_mask_sum(node))
+        try:
+            await self._add_terms(node.terms, add_masked_terms, priority)
+            await self._run_pass(1, add_opened_sum, await mask_sum)
+        finally:
+            discard_futures([mask_sum])
+
+    async def _add_terms(
+        self,
+        terms: Sequence[Term],
+        add_chunk: Callable[[Sequence[Term], Sequence[memoryview]], None],
+        priority: int,
+    ) -> None:
+        chunks = _split_chunks(terms)
+        unread = chain.from_iterable(chunks)
         reads: deque[asyncio.Future[memoryview]] = deque()
         try:
-            for batch, next_batch in pairwise([*batches, ()]):
+            for chunk, next_chunk in pairwise([*chunks, ()]):
                 reads.extend(
                     asyncio.ensure_future(self._fetch_term(term, priority))
-                    for term in islice(unread, len(batch) + len(next_batch) - len(reads))
+                    for term in islice(unread, len(chunk) + len(next_chunk) - len(reads))
                 )
-                blobs = [(await reads.popleft(), term.coefficient) for term in batch]
-                codec = self._codec
-                add_terms = codec.add_without_buffers if batch[0].omits_buffers else codec.add_contributions
-                await self._run_pass(len(blobs), add_terms, total, blobs)
+                blobs = [await reads.popleft() for _ in chunk]
+                await self._run_pass(len(blobs), add_chunk, chunk, blobs)
         finally:
             discard_futures(reads)
 
@@ -151,7 +186,7 @@ class Reducer:
         return result or await self._encode_node(node, priority)
 
     async def _request_from_reducers(self, node: SumNode, priority: int) -> _EncodedSum | None:
-        is_redundant = self._codec.typical_sum_size <= _MAX_REDUNDANT_SUM_BYTES
+        is_redundant = self._codec.typical_sum_size <= MAX_SMALL_SUM_BYTES
         for peers in [node.reducers] if is_redundant else zip(node.reducers):
             requests = [
                 self._tasks.start_task(self._request_partial_sum(peer, node, priority)) for peer in peers
@@ -166,14 +201,7 @@ class Reducer:
             connection = await self._exchange.endpoint.connect_peer(peer)
             reply = await connection.call_peer(Reduce(node, priority), PartialSum)
             check_coverage(node, reply.contribution_ids)
-            if reply.data is not None and compute_digest(reply.data) == reply.digest:
-                return _EncodedSum(
-                    Transfer(reply.digest, reply.size, priority, reply.data), reply.contribution_ids
-                )
-            transfer = self._exchange.start_transfer(
-                reply.digest, reply.size, [Source(connection, None)], priority
-            )
-            await transfer.wait_for_data()
+            transfer = await receive_sum(self._exchange, connection, reply, priority)
         except (ConnectionError, RefusalError) as error:
             logger.info("a reducer failed: %s", error)
             return None
@@ -211,22 +239,14 @@ class Reducer:
     def _is_local_leaf(self, node: SumNode) -> bool:
         """Whether this node holds all inputs of `node`, so that a paused peer cannot block its slot."""
         name = self._exchange.endpoint.identity.name
-        return not node.children and all(
+        return not (node.children or node.batch) and all(
             any(peer.name == name for peer in term.holders) for term in node.list_terms()
         )
 
 
-async def _withdraw_idle_offer(offer: Offer, registration: contextlib.ExitStack) -> None:
-    with registration:
-        served_bytes = -1
-        while offer.served_bytes > served_bytes:
-            served_bytes = offer.served_bytes
-            await asyncio.sleep(STALL_S + POLL_S)
-
-
-def _split_batches(terms: Sequence[Term]) -> list[list[Term]]:
+def _split_chunks(terms: Sequence[Term]) -> list[list[Term]]:
     """The sum's bits depend on these boundaries, so they depend on nothing but the plan."""
-    batches: dict[tuple[int, bool], list[Term]] = defaultdict(list)
+    chunks: dict[tuple[int, bool], list[Term]] = defaultdict(list)
     for term, offset in zip(terms, accumulate((term.size for term in terms), initial=0), strict=False):
-        batches[offset // _BATCH_BYTES, term.omits_buffers].append(term)
-    return list(batches.values())
+        chunks[offset // _CHUNK_BYTES, term.omits_buffers].append(term)
+    return list(chunks.values())

@@ -10,6 +10,8 @@ from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES
 from peermoe.blobs.store import Pin
 from peermoe.errors import RefusalError
+from peermoe.masking.contribution import is_masked
+from peermoe.masking.shares import Seeds
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Peer
 
@@ -24,8 +26,10 @@ async def place_blobs(
     The candidate after a stalled one resumes from whatever that one streamed to it.
     """
     holders: list[str] = []
-    has_third_copy = all(
-        pin.clinic and offer.transfer.size <= MAX_SMALL_CONTRIBUTION_BYTES for pin, offer in offers.items()
+    # With a third share, a batch opens although one holder is paused.
+    has_third_copy = holder_count > 1 and all(
+        pin.clinic and (offer.transfer.size <= MAX_SMALL_CONTRIBUTION_BYTES or is_masked(offer.transfer.data))
+        for pin, offer in offers.items()
     )
     for index, peer in enumerate(candidates):
         if len(holders) >= holder_count:
@@ -50,6 +54,7 @@ async def request_store(
     offers: Mapping[Pin, Offer],
     candidates: Sequence[Peer] = (),
     forward_count: int = 0,
+    seeds: Seeds | None = None,
 ) -> list[str]:
     blobs, pushes = [], []
     with contextlib.ExitStack() as stack:
@@ -62,7 +67,7 @@ async def request_store(
             # The target of a retry or a repair may have part or all of the blob, so it pulls what it lacks.
             if not (offer.served_bytes or transfer.error) and offer.priority < Priority.REPAIR:
                 pushes.append((offer, push_id := connection.allocate_push_id()))
-            blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key))
+            blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key, seeds or {}))
         priority = min(offer.priority for offer in offers.values())
         response = connection.start_call(
             Store(blobs, list(candidates) if forward_count else [], forward_count, priority)

@@ -4,11 +4,13 @@ import asyncio
 import itertools
 import logging
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-import msgspec
+from msgspec.structs import replace
 
-from peermoe.blobs.download import Transfer
+from peermoe.blobs.coordinates import Contribution
+from peermoe.blobs.download import Transfer, create_transfer
+from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.offer import Offer
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES
@@ -18,7 +20,18 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core import author as core
 from peermoe.clinic.core.author import Stage, Submission
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.key_shares import encode_own_copy, read_own_copy
 from peermoe.errors import RefusalError
+from peermoe.ledger.records import Masking
+from peermoe.masking.contribution import (
+    MaskedBlob,
+    MaskedContribution,
+    Plaintext,
+    create_plaintext,
+    get_blob_size,
+    mask_contribution,
+)
+from peermoe.masking.shares import Seeds
 from peermoe.protocol.control import Declaration, Receipt
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
@@ -33,7 +46,11 @@ _REQUEST_TIMEOUT_S = 8.0
 @dataclass(slots=True)
 class _Blob:
     offer: Offer
+    seeds: Seeds = field(default_factory=dict)
+    # Until its first masking. The offer is empty meanwhile, so nothing can upload it unmasked.
+    unmasked: Contribution | None = None
     upload: asyncio.Task[None] | None = None
+    fsync: asyncio.Task[None] | None = None
 
 
 class Author:
@@ -50,8 +67,12 @@ class Author:
         """Resubmit the copies that a restart left, byte for byte, rather than train a conflicting one."""
         for pin, metadata in list(self._context.store.pins.items()):
             if pin.clinic == self._context.name and (data := await self._context.store.read_blob(pin.digest)):
-                declaration = msgspec.msgpack.decode(metadata, type=Declaration)
-                self._add_submission(Submission(declaration, pin, Priority.BACKLOG, is_fsynced=True), data)
+                copy = read_own_copy(metadata)
+                submission = Submission(copy.declaration, pin, Priority.BACKLOG, is_fsynced=True)
+                if copy.declaration.masking:
+                    shape = get_masked_shape(self._context.codec, pin.expert)
+                    submission.holder_keys = MaskedBlob(data, shape).list_holder_keys()
+                self._add_submission(submission, _Blob(_create_offer(submission, data), copy.seeds))
 
     def submit_contribution(
         self, declaration: Declaration, data: memoryview, priority: int, round_number: int | None = None
@@ -65,9 +86,22 @@ class Author:
             raise RefusalError(
                 "peers_unreachable", f"{_MAX_SUBMISSION_COUNT} contributions are already waiting to be saved"
             )
-        is_small = len(data) <= MAX_SMALL_CONTRIBUTION_BYTES
-        submission = Submission(declaration, pin, priority, round_number, is_small=is_small)
-        self._add_submission(submission, data)
+        context, size = self._context, len(data)
+        unmasked = context.codec.read_contribution(data) if context.genesis.is_masked else None
+        if unmasked and (unmasked.values.any() or unmasked.buffers.any()):
+            # The digest of the unmasked bytes would let the coordinator confirm a guess of them.
+            declaration = replace(declaration, digest=context.environment.get_random_bytes(32).hex())
+            submission = Submission(
+                declaration, declaration.get_pin(context.name), priority, round_number, holder_keys=()
+            )
+            size = get_blob_size(get_masked_shape(context.codec, declaration.expert))
+            blob = _Blob(_create_offer(submission, b""), unmasked=unmasked)
+        else:
+            # Its public norm reveals a zero delta, which must not count as a batch's third term.
+            submission = Submission(declaration, pin, priority, round_number)
+            blob = _Blob(_create_offer(submission, data))
+        submission.is_small = size <= MAX_SMALL_CONTRIBUTION_BYTES
+        self._add_submission(submission, blob)
         return submission
 
     async def request_save(
@@ -114,8 +148,14 @@ class Author:
             match effect:
                 case core.Send(message, delay_s):
                     context.link.send_message(message, delay_s)
+                case core.Mask(submission, holder_keys):
+                    blob = self._blobs[submission]
+                    if blob.upload:
+                        blob.upload.cancel()
+                    context.tasks.start_task(self._mask_blob(submission, blob, holder_keys))
                 case core.Fsync(submission):
-                    context.tasks.start_task(self._fsync_copy(submission, self._blobs[submission].offer))
+                    blob = self._blobs[submission]
+                    blob.fsync = context.tasks.start_task(self._fsync_copy(submission, blob))
                 case core.Upload(submission):
                     blob = self._blobs[submission]
                     uploading = self._upload_blob(submission, blob.offer, blob.upload)
@@ -143,13 +183,48 @@ class Author:
             self._tick_at = math.inf
             self.handle_event(core.Tick(due_at))
 
-    def _add_submission(self, submission: Submission, data: bytes | memoryview) -> None:
-        transfer = Transfer(submission.pin.digest, len(data), submission.priority, data)
-        self._blobs[submission] = _Blob(Offer(transfer, submission.priority))
+    def _add_submission(self, submission: Submission, blob: _Blob) -> None:
+        self._blobs[submission] = blob
         self.handle_event(core.Submitted(submission))
 
-    async def _fsync_copy(self, submission: Submission, offer: Offer) -> None:
-        entry = Entry(submission.pin, offer.transfer.data, msgspec.msgpack.encode(submission.declaration))
+    async def _mask_blob(self, submission: Submission, blob: _Blob, holder_keys: dict[str, bytes]) -> None:
+        context, previous = self._context, submission.declaration
+        shape = get_masked_shape(context.codec, previous.expert)
+
+        def mask_values() -> tuple[MaskedContribution, Masking, Transfer]:
+            if source := blob.unmasked:
+                plaintext, generation = (
+                    create_plaintext(source.values, source.buffers, source.unit),
+                    source.generation,
+                )
+            else:
+                assert previous.masking
+                vector = MaskedBlob(blob.offer.transfer.data, shape).remove_masks(blob.seeds)
+                plaintext, generation = Plaintext(vector, previous.masking.unit), previous.masking.generation
+            masked = mask_contribution(
+                plaintext, list(holder_keys.values()), context.environment.get_random_bytes
+            )
+            masking = Masking(tuple(holder_keys), plaintext.unit, generation)
+            return masked, masking, create_transfer(masked.blob, submission.priority)
+
+        if blob.fsync and not blob.fsync.done():
+            # Its event concerns the previous masking.
+            await asyncio.wait([blob.fsync])
+        try:
+            masked, masking, transfer = await context.worker.run_sized(4 * shape.size, mask_values)
+        except ValueError as error:
+            context.link.report_problem("invalid_delta", f"expert {previous.expert}: {error}")
+            self.handle_event(core.Masked(submission, RefusalError("invalid_delta", str(error))))
+            return
+        blob.offer, blob.seeds, blob.unmasked = Offer(transfer, submission.priority), masked.seeds, None
+        context.link.discard_declaration(previous)
+        declaration = replace(previous, digest=transfer.digest, masking=masking, norm=masked.norm)
+        self.handle_event(core.Masked(submission, declaration))
+
+    async def _fsync_copy(self, submission: Submission, blob: _Blob) -> None:
+        entry = Entry(
+            submission.pin, blob.offer.transfer.data, encode_own_copy(submission.declaration, blob.seeds)
+        )
         reach_crash_point("author.before_fsync")
         try:
             self._check_backlog(submission)
@@ -183,3 +258,7 @@ class Author:
         if len(holders) >= 2:
             reach_crash_point("author.after_upload")
         self.handle_event(core.Uploaded(submission, len(holders)))
+
+
+def _create_offer(submission: Submission, data: bytes | memoryview) -> Offer:
+    return Offer(Transfer(submission.pin.digest, len(data), submission.priority, data), submission.priority)

@@ -1,6 +1,7 @@
 """Holds blobs for other nodes: verify, fsync, report, and stream on to the other holders."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Coroutine, Hashable
 from typing import Any
@@ -10,14 +11,18 @@ import msgspec
 from peermoe.blobs.access import PUBLIC, compute_access_key
 from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
+from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.package import read_weights_digest
 from peermoe.blobs.store import DiskLimitError, Entry, Pin
-from peermoe.blobs.upload import place_blobs
+from peermoe.blobs.upload import place_blobs, request_store
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.key_shares import KeyShare, extend_key_share, read_key_share
 from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import InputError, RefusalError
-from peermoe.protocol.control import Held, Lost, Replicate
+from peermoe.masking.contribution import MaskedBlob, is_masked
+from peermoe.masking.shares import create_seed_set, get_share_seeds, select_seeds
+from peermoe.protocol.control import Held, Lost, Replicate, SendShare
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import discard_futures, wait_for_first_result
 from peermoe.transport.connection import Connection
@@ -32,7 +37,7 @@ _MIN_REPLICATION_COUNT = 2
 class Holder:
     def __init__(self, context: ClinicContext, is_inbound: bool = True) -> None:
         for pin, metadata in context.store.pins.items():
-            # Only an author stores its declaration, which is an array, where holders store a norm.
+            # Only an author stores its declaration, which is an array, where holders store a norm or a map.
             if pin.clinic and isinstance(msgspec.msgpack.decode(metadata), list) != (
                 pin.clinic == context.name
             ):
@@ -45,6 +50,8 @@ class Holder:
         # By `is_background`, so that a head never queues behind a backlog of released versions.
         self._replication_slots = asyncio.Semaphore(slot_count), asyncio.Semaphore(slot_count)
         self._access_keys: dict[Pin, bytes] = {}
+        self._share_lock = asyncio.Lock()
+        self._shares_in_transit: set[SendShare] = set()
         context.exchange.is_restricted = self._is_restricted
         codec = context.codec
         # The weights, a step and its rounding error. Only a merge releases a contribution.
@@ -73,17 +80,8 @@ class Holder:
                 )
 
     def list_held_blobs(self) -> list[Held]:
-        """A held contribution's metadata is its norm; that of this clinic's own is its declaration."""
-        return [
-            Held(
-                pin,
-                msgspec.msgpack.decode(metadata) if pin.clinic not in ("", self._context.name) else 0.0,
-                self._access_keys.get(pin, PUBLIC),
-                self._context.store.sizes[pin.digest],
-            )
-            for pin, metadata in self._context.store.pins.items()
-            if pin.digest not in self._context.store.unreadable_digests
-        ]
+        store = self._context.store
+        return [self._describe_pin(pin) for pin in store.pins if pin.digest not in store.unreadable_digests]
 
     def list_digests(self) -> set[str]:
         """Return the digests of the held blobs, and of the weights that the packages among them encode."""
@@ -138,6 +136,26 @@ class Holder:
         finally:
             del self._replications[key]
 
+    async def send_share(self, message: SendShare) -> None:
+        """The coordinator repeats the request until the recipient has reported its share."""
+        context, pin = self._context, message.pin
+        if message in self._shares_in_transit or pin not in context.store.pins:
+            return
+        seeds = select_seeds(
+            read_key_share(context.store.pins[pin]).seeds, get_share_seeds(message.share_index)
+        )
+        self._shares_in_transit.add(message)
+        try:
+            connection = await context.exchange.endpoint.connect_peer(message.recipient)
+            async with self._replication_slots[False]:
+                if data := await context.store.read_blob(pin.digest):
+                    offer = Offer(Transfer(pin.digest, len(data), Priority.REPAIR, data), Priority.REPAIR)
+                    await request_store(context.exchange, connection, {pin: offer}, seeds=seeds)
+        except (ConnectionError, RefusalError) as error:
+            logger.info("%s did not store a share: %s", message.recipient.name, error)
+        finally:
+            self._shares_in_transit.remove(message)
+
     async def _send_copies(self, message: Replicate) -> None:
         offers = {}
         for pin in message.pins:
@@ -162,23 +180,19 @@ class Holder:
             for peer in request.candidates[:count]
         ]
         try:
-            reports, entries = [], []
-            for pin, offer in offers.items():
-                data = await offer.transfer.wait_for_data()
-                reports.append(
-                    Held(
-                        pin,
-                        await self._measure_contribution(data, pin.expert) if pin.clinic else 0.0,
-                        offer.transfer.access_key,
-                        len(data),
-                    )
-                )
-                entries.append(Entry(pin, data, msgspec.msgpack.encode(reports[-1].norm)))
-            reach_crash_point("holder.before_fsync")
-            await self.hold_blobs(entries)
-            self._record_access_keys(reports)
+            for offer in offers.values():
+                await offer.transfer.wait_for_data()
+            # Two keepers each send one seed of a share, and the second write must include the first.
+            has_seeds = any(blob.seeds for blob in request.blobs)
+            async with self._share_lock if has_seeds else contextlib.nullcontext():
+                entries = [
+                    await self._create_entry(blob, offers[blob.pin].transfer) for blob in request.blobs
+                ]
+                reach_crash_point("holder.before_fsync")
+                await self.hold_blobs(entries)
+            self._record_access_keys({pin: offer.transfer.access_key for pin, offer in offers.items()})
             reach_crash_point("holder.after_fsync")
-            self.report_blobs(reports)
+            self.report_blobs([self._describe_pin(pin) for pin in offers if pin in context.store.pins])
             context.link.reach_point_after_send("holder.after_report")
             return Stored([context.name, *(await wait_for_first_result(forwards) or ())])
         except RefusalError as error:
@@ -196,11 +210,11 @@ class Holder:
             pin.digest == digest and not pin.clinic for pin in store.pins
         )
 
-    def _record_access_keys(self, reports: list[Held]) -> None:
+    def _record_access_keys(self, access_keys: dict[Pin, bytes]) -> None:
         pins = self._context.store.pins
         if len(self._access_keys) > 2 * len(pins):
             self._access_keys = {pin: key for pin, key in self._access_keys.items() if pin in pins}
-        self._access_keys.update((report.pin, report.access_key) for report in reports)
+        self._access_keys.update(access_keys)
 
     def _receive_blob(self, connection: Connection, blob: OfferedBlob, priority: int) -> Transfer:
         context, pin = self._context, blob.pin
@@ -216,13 +230,40 @@ class Holder:
         # resume the upload here.
         return context.exchange.receive_blob(connection, blob, priority, STALL_S + POLL_S)
 
-    async def _measure_contribution(self, data: memoryview, expert: int) -> float:
-        context = self._context
+    async def _create_entry(self, blob: OfferedBlob, transfer: Transfer) -> Entry:
+        """A contribution's metadata is its norm or, if it is masked, this clinic's share."""
+        context, pin, data = self._context, blob.pin, transfer.data
+        stored = context.store.pins.get(pin)
+
+        def check_contribution() -> float | KeyShare:
+            if not (context.genesis.is_masked and is_masked(data)):
+                return context.codec.measure_norm(data, pin.expert)
+            masked = MaskedBlob(data, get_masked_shape(context.codec, pin.expert))
+            share = read_key_share(stored) if stored else KeyShare()
+            return extend_key_share(share, masked, context.key_pair, blob.seeds)
+
         try:
-            return await context.worker.run_sized(8 * len(data), context.codec.measure_norm, data, expert)
+            metadata = (
+                await context.worker.run_sized(8 * len(data), check_contribution) if pin.clinic else 0.0
+            )
         except ValueError as error:
             context.link.report_problem("invalid_delta", str(error))
             raise RefusalError("invalid_delta", str(error)) from error
+        return Entry(pin, data, msgspec.msgpack.encode(metadata))
+
+    def _describe_pin(self, pin: Pin) -> Held:
+        store = self._context.store
+        if not pin.clinic:
+            return Held(pin, size=store.sizes[pin.digest])
+        norm, share = msgspec.msgpack.decode(store.pins[pin]), read_key_share(store.pins[pin])
+        return Held(
+            pin,
+            norm if isinstance(norm, float) else 0.0,
+            self._access_keys.get(pin, PUBLIC),
+            store.sizes[pin.digest],
+            create_seed_set(share.seeds),
+            share.sketch,
+        )
 
 
 def _label_package(entry: Entry) -> Entry:

@@ -7,8 +7,8 @@ from peermoe.blobs.codec import Buffer
 from peermoe.blobs.download import Transfer, create_transfer, list_sources
 from peermoe.blobs.merge import compute_version
 from peermoe.blobs.messages import Priority, Sources
-from peermoe.blobs.plan import MergePlan, compute_plan_hash
-from peermoe.blobs.reducer import UNAVAILABLE_CODE, Reducer, check_coverage
+from peermoe.blobs.plan import UNAVAILABLE_CODE, MergePlan, compute_plan_hash
+from peermoe.blobs.reducer import Reducer, check_coverage
 from peermoe.blobs.store import Entry
 from peermoe.blobs.update_codec import UpdateSum
 from peermoe.clinic.context import ClinicContext

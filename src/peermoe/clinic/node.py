@@ -10,7 +10,8 @@ from typing import Any
 import msgspec
 
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.blobs.messages import Fetch, Reduce, Store
+from peermoe.blobs.mask_sums import MaskSums
+from peermoe.blobs.messages import Fetch, Reduce, Store, SumSeeds
 from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.store import BlobStore
 from peermoe.clinic.approval import ApprovedChannel
@@ -21,6 +22,7 @@ from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.health import HealthReporter, compute_input_digests
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.ingestion import NoteIngestion
+from peermoe.clinic.key_shares import find_seeds
 from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
@@ -55,7 +57,7 @@ from peermoe.transport.limiter import ByteLimiter
 
 logger = logging.getLogger(__name__)
 
-_PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce)
+_PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce | SumSeeds)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     Fetch | Store | control.ConfirmSession | control.SumMasks | control.EvaluateRelease | WitnessRequest
 )
@@ -146,7 +148,8 @@ class ClinicNode:
         self.holder = Holder(context, bool(config.listen_address))
         self.author = Author(context, self.holder)
         merges = environment.create_worker("merges", 2, _MERGE_NICENESS)
-        self.reducer = Reducer(exchange, codec, tasks, merges)
+        self.mask_sums = MaskSums(exchange, codec, tasks, merges, key_pair, partial(find_seeds, store.pins))
+        self.reducer = Reducer(exchange, codec, tasks, merges, self.mask_sums)
         exports = (
             None
             if config.data_directory is None
@@ -233,6 +236,10 @@ class ClinicNode:
                 self.approved.handle_approval(message)
             case control.Replicate():
                 context.tasks.start_task(self.holder.replicate_blobs(message))
+            case control.SendShare():
+                context.tasks.start_task(self.holder.send_share(message))
+            case control.AuthoriseBatch():
+                self.mask_sums.authorise_batch(message.node_hash)
             case control.KeysRevoked():
                 self.endpoint.revoke_keys(set(message.keys))
             case control.Welcome():
@@ -376,6 +383,8 @@ class _PeerHandler:
             return node.context.exchange.serve_fetch(connection, request)
         if isinstance(request, Store):
             return node.holder.serve_store(connection, request)
+        if isinstance(request, SumSeeds):
+            return node.mask_sums.serve_seed_sum(connection, request)
         return node.reducer.serve_reduce(request)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:

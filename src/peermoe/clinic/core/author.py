@@ -11,6 +11,8 @@ from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.blobs.store import Pin
 from peermoe.durations import POLL_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
+from peermoe.masking.contribution import MAX_ENVELOPE_COUNT
+from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.protocol.control import (
     MAX_RECEIPT_DELAY_S,
     Assignment,
@@ -43,6 +45,7 @@ class RecordedRefusalError(RefusalError):
 class Stage(enum.Enum):
     UNASSIGNED = enum.auto()
     REQUESTING_HOLDERS = enum.auto()
+    MASKING = enum.auto()
     UPLOADING = enum.auto()
     # For the receipt, or for the next attempt.
     WAITING = enum.auto()
@@ -60,6 +63,10 @@ class Submission:
     is_fsynced: bool = False
     # Whether a second upload costs less than the wait for a slow holder.
     is_small: bool = False
+    # The keys for which its blob has envelopes, in their order. None if it is not to be masked.
+    holder_keys: Sequence[bytes] | None = None
+    # Its earlier maskings. If one of them is saved after all, it needs this clinic's seeds.
+    replaced_pins: list[Pin] = field(default_factory=list)
     stage: Stage = Stage.UNASSIGNED
     outcome: Receipt | RefusalError | None = None
     # Whether the coordinator has reported the identity as unused, so that a receipt is not a repeat.
@@ -98,6 +105,11 @@ class Submitted(NamedTuple):
     submission: Submission
 
 
+class Masked(NamedTuple):
+    submission: Submission
+    result: Declaration | RefusalError
+
+
 class Fsynced(NamedTuple):
     submission: Submission
     error: RefusalError | None
@@ -127,6 +139,7 @@ Event = (
     RoundStarted
     | TrainingEnded
     | Submitted
+    | Masked
     | Fsynced
     | Uploaded
     | RequestOpened
@@ -144,6 +157,14 @@ class Send(NamedTuple):
     message: ClinicMessage
     # It may wait this long for another message to share its frame.
     delay_s: float = 0.0
+
+
+class Mask(NamedTuple):
+    """End the running upload, and mask the contribution with new seeds. Its digest changes."""
+
+    submission: Submission
+    # name -> key
+    holder_keys: dict[str, bytes]
 
 
 class Fsync(NamedTuple):
@@ -170,7 +191,7 @@ class Release(NamedTuple):
     pin: Pin
 
 
-Effect = Send | Fsync | Upload | Reprioritise | Finish | Release
+Effect = Send | Mask | Fsync | Upload | Reprioritise | Finish | Release
 
 
 class AuthorCore:
@@ -180,6 +201,8 @@ class AuthorCore:
         self.untrained_experts: set[int] = set()
         self._round_number = 0
         self._assignment: Assignment | None = None
+        # holder -> the key to which its share is encrypted
+        self._keys: dict[str, bytes] = {}
         # expert -> the newest base on which a contribution is known to be saved
         self._saved_bases: dict[int, int] = {}
         # Experts whose contribution to this round is saved.
@@ -208,9 +231,13 @@ class AuthorCore:
 
     def step(self, event: Event, now: float) -> list[Effect]:
         self._now, self._effects = now, []
+        if isinstance(event, Assignment | Holders):
+            self._keys.update(event.keys)
         match event:
             case Submitted(submission):
                 self._add_submission(submission)
+            case Masked(submission, result) if submission.outcome is None:
+                self._handle_masked(submission, result)
             case Fsynced(submission, error):
                 self._handle_fsync(submission, error)
             case Uploaded(submission, holder_count) if submission.outcome is None:
@@ -320,7 +347,14 @@ class AuthorCore:
         is_unknown = isinstance(message, Refusal) and message.code == "unknown_base"
         if isinstance(message, Holders):
             self._leave_history_queue(submission)
-            if submission.stage != Stage.UPLOADING:
+            if submission.is_fsynced:
+                # The identity is unused, and this declaration has replaced the earlier ones.
+                self._release_replaced_copies(submission)
+            if submission.stage == Stage.MASKING:
+                submission.candidates = message.candidates
+            elif submission.stage != Stage.UPLOADING or self._lacks_two_shares(
+                submission, message.candidates
+            ):
                 self._start_upload(submission, message.candidates)
         elif message.code == "catching_up":
             if submission.stage == Stage.REQUESTING_HOLDERS:
@@ -375,6 +409,14 @@ class AuthorCore:
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
+        if submission.holder_keys is not None:
+            keys = self._select_keys(candidates)
+            preferred = list(keys.values())[:SHARE_COUNT]
+            if not submission.declaration.masking or _count_shares(submission, preferred) < len(preferred):
+                submission.stage, submission.holder_keys = Stage.MASKING, list(keys.values())
+                self._effects.append(Mask(submission, keys))
+                return
+            submission.candidates = self._list_key_holders(submission, candidates)
         submission.started_at = self._now
         if submission.is_small and submission.round_number is not None and not submission.is_new:
             submission.due_at = self._now + self._upload_timeout.compute_timeout_s()
@@ -383,9 +425,51 @@ class AuthorCore:
             self._effects.append(Fsync(submission))
         submission.is_new = True
 
+    def _select_keys(self, candidates: Sequence[Peer]) -> dict[str, bytes]:
+        return {
+            peer.name: self._keys[peer.name]
+            for peer in candidates[:MAX_ENVELOPE_COUNT]
+            if peer.name in self._keys
+        }
+
+    def _list_key_holders(self, submission: Submission, candidates: Sequence[Peer]) -> Sequence[Peer]:
+        if (keys := submission.holder_keys) is None:
+            return candidates
+        return [peer for peer in candidates if self._keys.get(peer.name) in keys]
+
+    def _lacks_two_shares(self, submission: Submission, candidates: Sequence[Peer]) -> bool:
+        """Whether only new masks would let `candidates` save it."""
+        keys = list(self._select_keys(candidates).values())
+        return submission.holder_keys is not None and _count_shares(submission, keys) < 2 <= len(keys)
+
+    def _handle_masked(self, submission: Submission, result: Declaration | RefusalError) -> None:
+        if isinstance(result, RefusalError):
+            self._resolve_submission(submission, result)
+            return
+        if submission.is_fsynced:
+            submission.replaced_pins.append(submission.pin)
+        submission.declaration, submission.pin = result, result.get_pin(submission.pin.clinic)
+        submission.is_fsynced = submission.is_new = False
+        submission.retry_candidates = ()
+        self._start_upload(submission, submission.candidates)
+
+    def _release_replaced_copies(self, submission: Submission) -> None:
+        self._effects += map(Release, submission.replaced_pins)
+        submission.replaced_pins.clear()
+
     def _redirect_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
         """Restart a small upload that would wait for a timeout at a holder that is no longer a candidate."""
-        if submission.stage == Stage.UPLOADING and submission.is_small and candidates:
+        if submission.stage == Stage.MASKING:
+            submission.candidates = candidates or submission.candidates
+        elif submission.stage in (Stage.UPLOADING, Stage.WAITING) and self._lacks_two_shares(
+            submission, candidates
+        ):
+            self._start_upload(submission, candidates)
+        elif (
+            submission.stage == Stage.UPLOADING
+            and submission.is_small
+            and (candidates := self._list_key_holders(submission, candidates))
+        ):
             is_kept = [peer in candidates for peer in submission.candidates[:ROOT_COUNT]]
             submission.retry_candidates = candidates
             if not (any(is_kept[1:]) and is_kept[0]):
@@ -484,3 +568,8 @@ class AuthorCore:
         )
         # Early declarations let the largest cohorts seal while their members still train other experts.
         self._effects.append(Send(message, 0.0 if is_urgent else POLL_S / 2))
+
+
+def _count_shares(submission: Submission, keys: Sequence[bytes]) -> int:
+    """Return how many distinct shares of its blob the owners of `keys` can decrypt."""
+    return len({index % SHARE_COUNT for index, key in enumerate(submission.holder_keys or ()) if key in keys})

@@ -1,0 +1,183 @@
+"""Obtains the sum of a sealed batch's masks from the keepers of their seeds, and answers as one of them.
+
+A responder remembers no earlier answer. It answers only for a node that its coordinator has authorised, and
+the ledger puts a contribution in one batch for good, so no restart or old disk permits a second sum.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+import msgspec
+
+from peermoe.blobs.download import Transfer, create_transfer
+from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.messages import PartialSum, Priority, SumSeeds
+from peermoe.blobs.partial_sums import offer_sum, receive_sum
+from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, UNAVAILABLE_CODE, SumNode, compute_plan_hash
+from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.durations import OPERATION_TIMEOUT_S, AdaptiveTimeout
+from peermoe.errors import RefusalError
+from peermoe.masking.batches import assign_seeds, choose_responders, create_pad, is_batch_concealing
+from peermoe.masking.contribution import sum_masks
+from peermoe.masking.primitives import KeyPair
+from peermoe.masking.ring import RingVector, Shape
+from peermoe.masking.shares import Seeds, create_seed_set, select_seeds
+from peermoe.runtime.tasks import Signal, TaskOwner, Worker, discard_futures
+from peermoe.transport.connection import BulkData, Connection
+from peermoe.transport.endpoint import Peer
+
+logger = logging.getLogger(__name__)
+
+_MAX_AUTHORISED_COUNT = 4096
+
+
+def get_masked_shape(codec: UpdateCodec, expert: int) -> Shape:
+    return Shape(codec.get_layout(expert).length, codec.exact_layout.element_count)
+
+
+class MaskSums:
+    def __init__(
+        self,
+        exchange: BlobExchange,
+        codec: UpdateCodec,
+        tasks: TaskOwner,
+        worker: Worker,
+        key_pair: KeyPair,
+        find_seeds: Callable[[Collection[str]], Mapping[str, Seeds]],
+    ) -> None:
+        """`find_seeds` returns this clinic's seeds of the contributions with some digests."""
+        self._exchange = exchange
+        self._codec = codec
+        self._tasks = tasks
+        self._worker = worker
+        self._key_pair = key_pair
+        self._find_seeds = find_seeds
+        self._name = exchange.endpoint.identity.name
+        self._authorised_hashes: dict[bytes, None] = {}
+        self._authorised = Signal()
+        self._hedge_timeout = AdaptiveTimeout()
+
+    def authorise_batch(self, node_hash: bytes) -> None:
+        self._authorised_hashes.pop(node_hash, None)
+        self._authorised_hashes[node_hash] = None
+        if len(self._authorised_hashes) > _MAX_AUTHORISED_COUNT:
+            del self._authorised_hashes[next(iter(self._authorised_hashes))]
+        self._authorised.notify_waiters()
+
+    def get_shape(self, node: SumNode) -> Shape:
+        return get_masked_shape(self._codec, node.terms[0].expert)
+
+    async def serve_seed_sum(self, connection: Connection, request: SumSeeds) -> PartialSum | BulkData:
+        node, node_hash = request.node, compute_plan_hash(request.node)
+        if not await self._authorised.wait_until(
+            lambda: node_hash in self._authorised_hashes, OPERATION_TIMEOUT_S
+        ):
+            raise RefusalError("forbidden", "the coordinator has not authorised this batch")
+        clinics, multipliers = [term.clinic for term in node.terms], [term.multiplier for term in node.terms]
+        if node.batch is None or not is_batch_concealing(clinics, multipliers):
+            raise RefusalError("forbidden", "a batch needs three clinics of comparable weight")
+        keys, participants = node.batch.keys, [connection.identity.name, *request.responders]
+        responder_keys = [keys.get(name, b"") for name in request.responders]
+        seeds, shape = self._select_seeds(node, participants), self.get_shape(node)
+
+        def compute_answer() -> Transfer:
+            context = node_hash + msgspec.msgpack.encode(participants)
+            answer = create_pad(self._key_pair, responder_keys, context, shape)
+            answer.add_vector(_sum_masks(node, seeds, shape))
+            return create_transfer(answer.encode_vector(), Priority.MERGE)
+
+        try:
+            transfer = await self._worker.run_sized(len(seeds) * shape.size, compute_answer)
+        except ValueError as error:
+            raise RefusalError("forbidden", f"the batch lacks a responder's current key: {error}") from error
+        return offer_sum(self._exchange, self._tasks, transfer, [])
+
+    async def obtain_mask_sum(self, node: SumNode) -> RingVector:
+        """Return the weighted sum of all masks of the batch. Raises RefusalError."""
+        seeds, shape = self._select_seeds(node, None), self.get_shape(node)
+        foreign = asyncio.ensure_future(self._request_foreign_masks(node, shape))
+        try:
+            total = await self._worker.run_sized(2 * len(seeds) * shape.size, _sum_masks, node, seeds, shape)
+            for answer in await foreign:
+                total.add_vector(answer)
+            return total
+        finally:
+            discard_futures([foreign])
+
+    def _select_seeds(self, node: SumNode, participants: Sequence[str] | None) -> list[Seeds]:
+        """Return the seeds whose masks this clinic adds, by term. Without `participants` it is the opener."""
+        keepers = [term.get_keepers() for term in node.terms]
+        try:
+            seed_sets = (
+                assign_seeds(keepers, participants, self._name)
+                if participants
+                else [term.get(self._name, 0) for term in keepers]
+            )
+        except ValueError as error:
+            raise RefusalError("forbidden", str(error)) from error
+        stored, selected = self._find_seeds({term.digest for term in node.terms}), []
+        for term, seed_set in zip(node.terms, seed_sets, strict=True):
+            selected.append(select_seeds(stored.get(term.digest, {}), seed_set))
+            if create_seed_set(selected[-1]) != seed_set:
+                raise RefusalError(UNAVAILABLE_CODE, term.contribution_id)
+        return selected
+
+    async def _request_foreign_masks(self, node: SumNode, shape: Shape) -> list[RingVector]:
+        """Other responders are asked as well if the first ones are slow, and instead if one fails."""
+        keepers, get_time = [term.get_keepers() for term in node.terms], asyncio.get_running_loop().time
+        peers = {peer.name: peer for term in node.terms for peer in term.holders if peer.name != self._name}
+        # Each of a group's holders asks another one first.
+        candidates = sorted(peers, key=lambda name: (name < self._name, name))
+        is_small, started_at = shape.size <= MAX_SMALL_CONTRIBUTION_BYTES, get_time()
+        attempts: dict[asyncio.Task[list[RingVector] | str], list[str]] = {}
+        try:
+            while True:
+                busy = {name for responders in attempts.values() for name in responders}
+                responders = choose_responders(keepers, self._name, [n for n in candidates if n not in busy])
+                if responders is not None:
+                    request = SumSeeds(node, responders)
+                    attempt = self._request_answers([peers[name] for name in responders], request, shape)
+                    attempts[self._tasks.start_task(attempt)] = responders
+                    if is_small and len(attempts) == 1:
+                        continue
+                if not attempts:
+                    raise RefusalError(UNAVAILABLE_CODE, node.terms[0].contribution_id)
+                is_hedging = responders is not None and len(attempts) == 1
+                timeout_s = self._hedge_timeout.compute_timeout_s() if is_hedging else None
+                await asyncio.wait(attempts, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in attempts if task.done()]:
+                    del attempts[task]
+                    if not isinstance(result := task.result(), str):
+                        self._hedge_timeout.record_duration(get_time() - started_at)
+                        return result
+                    candidates.remove(result)
+        finally:
+            discard_futures(attempts)
+
+    async def _request_answers(
+        self, peers: list[Peer], request: SumSeeds, shape: Shape
+    ) -> list[RingVector] | str:
+        """Return all answers, or the name of a responder that has failed."""
+
+        async def request_answer(peer: Peer) -> RingVector | str:
+            try:
+                connection = await self._exchange.endpoint.connect_peer(peer)
+                reply = await connection.call_peer(request, PartialSum)
+                transfer = await receive_sum(self._exchange, connection, reply, Priority.MERGE)
+                return RingVector.decode_vector(transfer.data, shape)
+            except (ConnectionError, RefusalError, ValueError) as error:
+                logger.info("the responder %s failed: %s", peer.name, error)
+                return peer.name
+
+        answers = await asyncio.gather(*map(request_answer, peers))
+        failed = [answer for answer in answers if isinstance(answer, str)]
+        return failed[0] if failed else [answer for answer in answers if not isinstance(answer, str)]
+
+
+def _sum_masks(node: SumNode, seeds: Sequence[Seeds], shape: Shape) -> RingVector:
+    total = RingVector.create_zeros(shape)
+    for term, term_seeds in zip(node.terms, seeds, strict=True):
+        if term_seeds:
+            total.add_vector(sum_masks(term_seeds, shape), term.multiplier)
+    return total
