@@ -61,6 +61,7 @@ def measure_rounds(
     model: Annotated[str, typer.Option(help="Any other model trains on generated notes.")] = SYNTHETIC_MODEL,
     model_options: options.ModelOptionsOption = None,
     encoding: options.EncodingOption = None,
+    masking: options.MaskingOption = None,
     round_deadline: options.RoundDeadlineOption = None,
     matching: options.MatchingOption = None,
     seed: options.SeedOption = None,
@@ -74,7 +75,7 @@ def measure_rounds(
             state_directory=directory / "state",
             clinics=create_clinics(model, clinics, link_profile, seed or 0, directory / "data"),
             model_overrides=options.parse_model_overrides(
-                model, model_options, None, expert_size, encoding, seed
+                model, model_options, None, expert_size, encoding, seed, masking=masking
             ),
             rounds=options.create_round_config(rounds, 0, round_deadline, matching),
             fail_on_node_exit=True,

@@ -41,6 +41,7 @@ def start_cluster(
     model_options: options.ModelOptionsOption = None,
     expert_size: options.ExpertSizeOption = None,
     encoding: options.EncodingOption = None,
+    masking: options.MaskingOption = None,
     seed: options.SeedOption = None,
     labels: options.LabelsOption = None,
     vocabulary: options.VocabularyOption = None,
@@ -65,7 +66,7 @@ def start_cluster(
         state_directory=state.resolve(),
         clinics=list_clinics(data, require_links=conditions.emulate_links),
         model_overrides=options.parse_model_overrides(
-            model, model_options, labels, expert_size, encoding, seed, vocabulary
+            model, model_options, labels, expert_size, encoding, seed, vocabulary, masking
         ),
         note_format=options.create_note_format(
             text_column, label_column, file_encoding, id_column=id_column, fhir_sources=fhir_source

@@ -14,6 +14,7 @@ import typer
 
 from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
+from peermoe.cli.operation import describe_masking
 from peermoe.config import (
     ClinicConfig,
     CoordinatorConfig,
@@ -149,6 +150,7 @@ def create_network(
     vocabulary: options.VocabularyOption = None,
     expert_size: options.ExpertSizeOption = None,
     encoding: options.EncodingOption = None,
+    masking: options.MaskingOption = None,
     seed: options.SeedOption = None,
     from_export: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Start from this exported model, with its settings.")
@@ -172,7 +174,7 @@ def create_network(
     )
     settings = ModelSettings(
         **options.parse_model_overrides(
-            model, model_options, labels, expert_size, encoding, seed, vocabulary
+            model, model_options, labels, expert_size, encoding, seed, vocabulary, masking
         ),
         columns=declare_columns(text_column or (), column or (), {}),
     )
@@ -205,7 +207,8 @@ def create_network(
         export_file=from_export,
     )
     config_file = initialise_network(directory.absolute(), network_options, check_genesis)
-    wait_s = estimate_restart_wait_s(load_genesis(load_coordinator_config(config_file).genesis_file), rounds)
+    genesis = load_genesis(load_coordinator_config(config_file).genesis_file)
+    wait_s = estimate_restart_wait_s(genesis, rounds)
     typer.echo(
         f"Created the network in {directory}. Back it up: ca.key cannot be replaced.\n"
         f"Start the coordinator: peermoe coordinator run --config {config_file}\n"
@@ -213,7 +216,8 @@ def create_network(
         "--witness witness-1=CLINIC ...\n"
         "A network needs 3 inbound clinics to start, and 5 to make progress through a failure.\n"
         f"A restarted clinic waits {wait_s:.1f} s before it connects, which keeps the coordinator's traffic "
-        "within its allowance. Larger experts or a shorter round interval shorten that."
+        "within its allowance. Larger experts or a shorter round interval shorten that.\n"
+        + describe_masking(genesis.is_masked, genesis.encoding)
     )
     for region in domains:
         names = (

@@ -8,6 +8,7 @@ import msgspec
 import typer
 from rich.filesize import decimal as format_bytes
 
+from peermoe.blobs.codec import COORDINATES
 from peermoe.cli.approval import format_served_releases
 from peermoe.cli.node_api import (
     ClinicOption,
@@ -43,6 +44,13 @@ def _describe_clinic(clinic: ClinicView) -> str:
     return _make_printable(f"  {clinic.name}: {'; '.join(filter(None, facts))}")
 
 
+def describe_masking(is_masked: bool, encoding: str) -> str:
+    if is_masked:
+        return "Masking: on for trainers' expert updates; holders can read API deltas"
+    cause = "--no-masking" if encoding == COORDINATES else f"--encoding {encoding}"
+    return f"Masking: off ({cause}); holders can read every expert update"
+
+
 def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
     age = (
         "" if status.round_opened_at is None else f", opened {time.time() - status.round_opened_at:.0f} s ago"
@@ -60,6 +68,7 @@ def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
         f"{status.live_inbound_count} inbound",
         f"Contributions: {status.saved_contribution_count} of {status.expected_contribution_count} saved in "
         f"this round, {status.unmerged_contribution_count} unmerged",
+        describe_masking(status.is_masked, status.encoding),
         f"Under-replicated blobs: {status.under_replicated_count}",
         f"Server bytes since the start: {format_bytes(status.server_bytes)}; the allowance is "
         f"{format_bytes(status.allowance_bytes)} a round",

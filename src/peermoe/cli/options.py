@@ -75,6 +75,14 @@ VocabularyOption = Annotated[
 EncodingOption = Annotated[
     str | None, typer.Option(help="Of contributions and steps; float32 is lossless.", show_default="lowrank")
 ]
+MaskingOption = Annotated[
+    bool | None,
+    typer.Option(
+        "--masking/--no-masking",
+        help="Without masks, holders can read single updates, and a merge needs only one author.",
+        show_default="no-masking",
+    ),
+]
 SeedOption = Annotated[
     int | None, typer.Option(min=0, max=2**32, help="For initial weights and faults.", show_default="0")
 ]
@@ -200,6 +208,7 @@ def parse_model_overrides(
     encoding: str | None,
     seed: int | None,
     vocabulary: str | None = None,
+    masking: bool | None = None,
 ) -> dict[str, Any]:
     """Return the fields of `ModelSettings` that the user gave."""
     fields = {
@@ -208,6 +217,7 @@ def parse_model_overrides(
         "labels": None if labels is None else parse_labels(labels),
         "expert_bytes": None if expert_size is None else parse_size(expert_size),
         "encoding": encoding,
+        "masking": masking,
         "seed": seed,
         "vocabulary": None if vocabulary is None else read_vocabulary(vocabulary),
     }

@@ -144,6 +144,8 @@ class Monitor:
             allowance_period_s=view.period_s,
             token_wait_s=round(service.limiter.estimate_wait_s(), 3),
             is_paused=state.is_paused,
+            encoding=state.genesis.encoding,
+            is_masked=state.genesis.is_masked,
             disk_fault=service.archive.disk_fault,
             version_mismatch=service.ledger.describe_version_mismatch(),
         )

@@ -33,6 +33,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     options: dict[str, float | int | str | bool] = {}
     encoding: str = DEFAULT_ENCODING
+    masking: bool = False
     vocabulary: Vocabulary | None = None
     # The free text first. A local cluster from before 0.3.0 has stored only names.
     columns: tuple[Column | str, ...] = ()
@@ -88,6 +89,7 @@ def create_genesis(network: str, settings: ModelSettings, witnesses: Mapping[str
         encoding=settings.encoding,
         witnesses=dict(witnesses),
         initial_digests=compute_initial_digests(spec, settings.factory),
+        masking=settings.masking,
     )
 
 

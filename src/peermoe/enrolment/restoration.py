@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 
 def create_restored_genesis(network: str, export_file: Path, settings: ModelSettings) -> NetworkCreated:
-    """Of `settings`, only the encoding, the vocabulary and a custom model's factory apply."""
+    """Of `settings`, only the encoding, masking, the vocabulary and a custom model's factory apply."""
     get_encoding(settings.encoding)
     file = ModelFile(export_file)
     file.verify_tensors()
@@ -48,7 +48,12 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
     )
     digests = _compute_digests(file, spec)
     return NetworkCreated(
-        network=network, model=spec, encoding=settings.encoding, witnesses={}, initial_digests=digests
+        network=network,
+        model=spec,
+        encoding=settings.encoding,
+        witnesses={},
+        initial_digests=digests,
+        masking=settings.masking,
     )
 
 

@@ -6,6 +6,7 @@ from typing import Any, Final, Literal, Protocol
 
 import msgspec
 
+from peermoe.blobs.codec import COORDINATES
 from peermoe.blobs.merge_rule import NormHistory
 from peermoe.config import Role
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
@@ -78,7 +79,7 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     @property
     def is_masked(self) -> bool:
         """Whether trainers mask their contributions."""
-        return self.masking is True
+        return self.masking is True and self.encoding == COORDINATES
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):

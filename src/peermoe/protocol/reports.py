@@ -106,6 +106,9 @@ class Status(msgspec.Struct, kw_only=True):
     # While no round closes, each such time has one allowance.
     allowance_period_s: float
     is_paused: bool = False
+    encoding: str = ""
+    # Whether trainers' expert updates are masked. API deltas never are.
+    is_masked: bool = False
     # Whether the witnesses have confirmed, during this request, that no other coordinator has taken over.
     is_confirmed: bool = False
     # While frames wait for the byte limiter: about how long until the clinics have gained the tokens.

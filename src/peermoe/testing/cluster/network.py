@@ -134,6 +134,8 @@ def check_resumption(
     mismatch = None
     if settings.encoding != genesis.encoding:
         mismatch = f"the encoding is {settings.encoding!r}, expected {genesis.encoding!r}"
+    elif settings.masking != network.settings.masking:
+        mismatch = f"it was created with{'out' * network.settings.masking} --no-masking"
     elif (
         msgspec.structs.replace(settings, vocabulary=network.settings.vocabulary) != network.settings
         or settings.factory
