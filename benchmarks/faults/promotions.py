@@ -54,7 +54,7 @@ class PromotionLoad:
                 name, delay_s = next(names), _INTERVAL_S
                 self._monitor.fetch_json("/v1/releases", json.dumps({"name": name}).encode())
                 if answer := self._monitor.fetch_json(
-                    "/v1/promotions", json.dumps({"release": name}).encode()
+                    "/v1/promotions", json.dumps({"release": name, "force": True}).encode()
                 ):
                     self._versions.append(answer["version"])
                     break

@@ -47,7 +47,9 @@ def release(cluster):
 
 @pytest.fixture(scope="module")
 def promotion(cluster, release):
-    cluster.post_json(COORDINATOR, "/v1/promotions", {"release": release, "clinics": [cluster.clinic]})
+    cluster.post_json(
+        COORDINATOR, "/v1/promotions", {"release": release, "clinics": [cluster.clinic], "force": True}
+    )
     cluster.wait_for_json(cluster.clinic, "/v1/status", lambda status: status["served_release"])
 
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from peermoe.cli.release import _ROLLBACK_TIMEOUT_S
-from peermoe.coordinator import release_api
+from peermoe.coordinator import attribution, release_api
 from peermoe.errors import RefusalError
 from tests.coordinator.test_machine import Driver
 
@@ -22,6 +22,7 @@ async def test_rollback_without_holders_is_refused_before_the_commands_timeout(m
 
     monkeypatch.setattr(release_api, "asyncio", SimpleNamespace(sleep=record_delay))
     monkeypatch.setattr(release_api, "decode_body", decode_body)
+    monkeypatch.setattr(attribution, "read_attribution", lambda _: ("admin", ""))
     # The core has no effect while it waits for holders.
     core = SimpleNamespace(send_event=lambda _: [], read_norm_histories=lambda _: {}, view=Driver().view)
     with pytest.raises(RefusalError) as refusal:

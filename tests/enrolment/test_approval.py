@@ -84,7 +84,7 @@ def test_a_release_is_promoted_to_one_clinic_and_then_to_all(deployment):
     assert f"Serving the latest model: {other}" in status
     assert deployment.send_request(COORDINATOR, "DELETE", "/v1/releases/v2").status == 409
 
-    deployment.run_command(COORDINATOR, "promote", "v1")
+    deployment.run_command(COORDINATOR, "promote", "v1", "--force")
     version = deployment.read_ledger("release_promoted")[-1]["sequence"]
     assert version > first["shared_version"]
     for name in deployment.clinic_names:
@@ -111,7 +111,7 @@ def test_fleet_evaluation_scores_what_a_promotion_serves_and_names_absent_clinic
     correct_count = sum(score["accuracy"] * score["note_count"] for score in scores)
     assert total["accuracy"] == pytest.approx(correct_count / total["note_count"])
 
-    output = deployment.run_command(COORDINATOR, "promote", "v2").stdout
+    output = deployment.run_command(COORDINATOR, "promote", "v2", "--force").stdout
     assert any(
         line.startswith("Not yet serving release v2") and absent in line for line in output.split("\n")
     )
@@ -128,7 +128,7 @@ def test_approved_answers_survive_training_rollbacks_restarts_and_disk_faults(de
     deployment.run_command(COORDINATOR, "promote", "v2")
     shutil.copytree(releases, old_copy)
     deployment.post_json(COORDINATOR, "/v1/releases", {"name": "v3"})
-    deployment.run_command(COORDINATOR, "promote", "v3")
+    deployment.run_command(COORDINATOR, "promote", "v3", "--force")
     expected = wait_for_predictions(deployment)
     assert expected["release"] == "v3"
 

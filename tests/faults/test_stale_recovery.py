@@ -33,7 +33,9 @@ def merge_delta(cluster, name):
 def promote_release(cluster, name, release):
     run_command(cluster, "release", release)
     return wait_for_approved(
-        cluster, name, cluster.post_json(COORDINATOR, "/v1/promotions", {"release": release})["version"]
+        cluster,
+        name,
+        cluster.post_json(COORDINATOR, "/v1/promotions", {"release": release, "force": True})["version"],
     )
 
 

@@ -34,7 +34,7 @@ class ApprovalHarness:
         loader.worker.run_function.side_effect = lambda function, *arguments: function(*arguments)
         loader.fetch_release.return_value = loader.fetch_promotion.return_value = BLOBS
         loader.fit_manifest.side_effect = self._fit_manifest
-        loader.score_manifest.side_effect = lambda manifest, *_: manifest.personal
+        loader.predict_with_manifest.side_effect = lambda manifest, *_: manifest.personal
         loader.open_bundle.return_value = Bundle({}, None, {}, ())
         self.training = training = Mock(ingestion=self.ingestion, is_personalised=True)
         bounds = Mock(record_approval=lambda _: AsyncMock())
@@ -50,7 +50,7 @@ class ApprovalHarness:
 
     async def evaluate_release(self, release):
         """Return the personal parts that were scored."""
-        return await self.channel.evaluate_release(Mock(release=release))
+        return await self.channel._predict_with_release(release, await self.channel._read_test_notes())
 
     async def apply_approval(self, promotion):
         self.channel.handle_approval(Approval(promotion, self.adoption))

@@ -22,7 +22,7 @@ def create_release(network, name):
 
 
 def promote_release(network, name):
-    return network.call_coordinator("POST", "/v1/promotions", {"release": name})["version"]
+    return network.call_coordinator("POST", "/v1/promotions", {"release": name, "force": True})["version"]
 
 
 def wait_for_approved_answers(network, version, names=None):

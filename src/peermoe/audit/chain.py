@@ -4,8 +4,9 @@ from typing import Any
 
 import msgspec
 
+from peermoe.audit.trail import is_operator_action
 from peermoe.ledger.batch import PAYLOAD_ERRORS, Batch, create_genesis_batch, replay_batches
-from peermoe.ledger.records import NetworkCreated
+from peermoe.ledger.records import NetworkCreated, Record
 from peermoe.ledger.state import RuleViolationError, create_state
 
 
@@ -45,6 +46,7 @@ class ChainVerifier:
         self.last_index = 0
         self.last_hash = b""
         self.snapshot_count = 0
+        self.actions: list[tuple[int, Record]] = []
         self._genesis_batch = create_genesis_batch(genesis)
         self._snapshot_indices = {1}
         self._follows_legacy_snapshot = False
@@ -93,7 +95,9 @@ class ChainVerifier:
         self.snapshot_count += 1
 
     def _replay_records(self, batch: Batch) -> None:
-        for _, record in batch.decode_records():
+        for sequence, record in batch.decode_records():
+            if is_operator_action(record):
+                self.actions.append((sequence, record))
             try:
                 self.state.apply_record(record)
             except RuleViolationError as error:

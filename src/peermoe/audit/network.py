@@ -11,7 +11,7 @@ from peermoe.audit.chain import ChainVerifier, ChainViolationError
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.live_blobs import LiveBlob, list_live_blobs
 from peermoe.ledger.losses import describe_loss
-from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.ledger.records import NetworkCreated, Record, format_expert
 from peermoe.ledger.state import LedgerState
 
 _CONCURRENT_REQUEST_COUNT: Final = 64
@@ -66,8 +66,12 @@ def audit_network(
     read_batches: BatchReader,
     list_blobs: BlobLister | None,
     repair_timeout_s: float,
+    actions: list[tuple[int, Record]] | None = None,
 ) -> AuditReport:
-    """`min_sequence` is a sequence known to be committed. Without `list_blobs` only the ledger is checked."""
+    """`min_sequence` is a sequence known to be committed. Without `list_blobs` only the ledger is checked.
+
+    The operators' records are appended to `actions`.
+    """
     report, verifier = AuditReport(), ChainVerifier(genesis)
 
     def extend_replay() -> LedgerState:
@@ -89,6 +93,8 @@ def audit_network(
     if loss := verifier.state.losses.unaccepted:
         report.violations.append(describe_loss(loss))
     report.batch_count, report.record_count = verifier.last_index, verifier.state.sequence
+    if actions is not None:
+        actions += verifier.actions
     report.snapshot_count, report.last_hash = verifier.snapshot_count, verifier.last_hash.hex()
     return report
 

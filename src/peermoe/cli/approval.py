@@ -9,11 +9,12 @@ from urllib.parse import quote
 import msgspec
 import typer
 
-from peermoe.cli.node_api import ClusterOption, ConfigOption, NodeApi, find_coordinator
+from peermoe.cli.node_api import ClusterOption, ConfigOption, NodeApi, ReasonOption, find_coordinator
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.reports import ClinicView, FleetEvaluation, FleetView, ReleaseScore
 
+_COMPARISON_TIMEOUT_S: Final = 600.0
 _POLL_S: Final = 0.5
 _MAX_NAMED_COUNT: Final = 10
 
@@ -48,12 +49,23 @@ def promote_release(
     timeout_s: Annotated[
         float, typer.Option("--timeout", min=0, help="Seconds to wait for the live clinics to switch.")
     ] = 30,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="Do not compare it with the approved release.")
+    ] = False,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
+    reason: ReasonOption = "",
 ) -> None:
-    """Approve a release. The clinics answer with it until the next promotion, while training goes on."""
-    api, deadline = find_coordinator(config, cluster), time.monotonic() + timeout_s
-    version = api.request_json("POST", "/v1/promotions", {"release": name, "clinics": clinics})["version"]
+    """Approve a release. The clinics answer with it until the next promotion, while training goes on.
+
+    Exit 1 if it is significantly worse on their test notes than their approved release.
+    """
+    api = find_coordinator(config, cluster, reason)
+    body = {"release": name, "clinics": clinics, "force": is_forced, "timeout_s": _COMPARISON_TIMEOUT_S}
+    answer = api.request_json("POST", "/v1/promotions", body, _COMPARISON_TIMEOUT_S + HTTP_TIMEOUT_S)
+    version, deadline = answer["version"], time.monotonic() + timeout_s
+    if absences := [f"{clinic} ({quote(code)})" for clinic, code in answer["uncompared_clinics"].items()]:
+        typer.echo(f"Not compared with the approved release at {_format_names(absences)}.", err=True)
     subject = _format_names(clinics) if clinics else "all clinics"
     typer.echo(f"Promoted release {name} as version {version} for {subject}.")
     while True:

@@ -9,10 +9,12 @@ import msgspec
 import typer
 
 from peermoe.audit.network import AuditReport, audit_network
+from peermoe.audit.trail import format_trail
 from peermoe.cli import node_api, options
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch
-from peermoe.ledger.records import load_genesis
+from peermoe.ledger.records import Record, load_genesis
+from peermoe.storage.files import replace_file
 from peermoe.testing.cluster.manifest import load_manifest
 
 _HOLDER_TIMEOUT_S: Final = 5.0
@@ -96,6 +98,9 @@ def audit_ledger(
             help="Seconds that the repair of a missing copy may take before it is a violation.",
         ),
     ] = 10,
+    report_file: Annotated[
+        Path | None, typer.Option("--report", help="Write the operators' actions to this CSV file.")
+    ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the result as JSON.")] = False,
 ) -> None:
     """Verify the ledger's hash chain, rules and snapshots, and the peers' holdings. Exit 1 on a violation."""
@@ -110,13 +115,17 @@ def audit_ledger(
         list_blobs = partial(_list_blobs, clinics)
     assert config is not None
     reader = _LedgerReader(coordinator)
+    actions: list[tuple[int, Record]] = []
     report = audit_network(
         load_genesis(node_api.load_node_config(config).genesis_file),
         reader.read_sequence(),
         reader.read_batches,
         list_blobs,
         repair_timeout,
+        actions,
     )
+    if report_file:
+        replace_file(report_file, format_trail(actions).encode("utf-8-sig"))
     report.is_confirmed = reader.is_confirmed
     typer.echo(msgspec.json.encode(report) if as_json else "\n".join(_format_report(report, bool(cluster))))
     if report.violations:

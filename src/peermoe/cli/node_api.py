@@ -2,15 +2,16 @@
 
 import asyncio
 import http.client
+import os
 import select
 import socket
 import time
 import tomllib
 from contextlib import aclosing, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Annotated, Any
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import msgspec
 import typer
@@ -25,6 +26,7 @@ from peermoe.text_files import read_text
 ConfigOption = Annotated[Path | None, typer.Option(help="The configuration of a node on this machine.")]
 ClusterOption = Annotated[Path | None, typer.Option(help="Or the cluster.json of a local cluster.")]
 ClinicOption = Annotated[str | None, typer.Option(help="With --cluster, the clinic's name.")]
+ReasonOption = Annotated[str, typer.Option(help="Recorded in the ledger.", show_default=False)]
 
 _WAIT_MESSAGE = (
     "The coordinator's byte allowance is used up, so this command waits about {:.0f} s or more. "
@@ -37,6 +39,8 @@ class NodeApi:
     url: str
     token: str
     is_coordinator: bool
+    # For the ledger's record of a change.
+    reason: str = ""
 
     def send_request(self, method: str, path: str, body: object = None, timeout_s: float = 60) -> bytes:
         return self.fetch_response(method, path, body, timeout_s)[0]
@@ -46,6 +50,10 @@ class NodeApi:
     ) -> tuple[bytes, http.client.HTTPMessage]:
         """Return the content and the headers. Raises RefusalError if the node refuses or does not answer."""
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+        if self.is_coordinator and method != "GET":
+            user = os.environ.get("SUDO_USER") or os.environ.get("USER", "")
+            for name, text in (("X-User", user), ("X-Reason", self.reason)):
+                headers[name] = quote(text, errors="replace")
         try:
             with closing(
                 http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=timeout_s)
@@ -139,10 +147,11 @@ def find_node(config: Path | None, cluster: Path | None, clinic: str | None = No
     raise InputError(f"{cluster} has no clinic {clinic!r}")
 
 
-def find_coordinator(config: Path | None, cluster: Path | None) -> NodeApi:
-    if config and not cluster:
-        return create_api(load_coordinator_config(config))
-    return find_node(config, cluster)
+def find_coordinator(config: Path | None, cluster: Path | None, reason: str = "") -> NodeApi:
+    api = (
+        create_api(load_coordinator_config(config)) if config and not cluster else find_node(config, cluster)
+    )
+    return replace(api, reason=reason)
 
 
 def find_clinic(config: Path | None, cluster: Path | None, clinic: str | None) -> NodeApi:

@@ -15,6 +15,7 @@ from peermoe.cli.node_api import (
     ClusterOption,
     ConfigOption,
     NodeApi,
+    ReasonOption,
     find_clinic,
     find_coordinator,
     find_node,
@@ -163,7 +164,9 @@ def leave_network(
         typer.echo("The clinic has left the network. Stop its service, and delete its directory.")
 
 
-def accept_loss(config: ConfigOption = None, cluster: ClusterOption = None) -> None:
+def accept_loss(
+    config: ConfigOption = None, cluster: ClusterOption = None, reason: ReasonOption = ""
+) -> None:
     """Continue without committed ledger records that no witness has any more. `status` names them."""
-    answer = find_coordinator(config, cluster).request_json("POST", "/v1/accept-loss", {})
+    answer = find_coordinator(config, cluster, reason).request_json("POST", "/v1/accept-loss", {})
     typer.echo(f"Accepted that {answer['loss']}. Repeat those revocations and promotions.")

@@ -7,7 +7,7 @@ from urllib.parse import quote
 import msgspec
 import typer
 
-from peermoe.cli.node_api import ClusterOption, ConfigOption, find_coordinator
+from peermoe.cli.node_api import ClusterOption, ConfigOption, ReasonOption, find_coordinator
 from peermoe.enrolment.invitation import format_time
 from peermoe.errors import InputError, RefusalError
 from peermoe.protocol.reports import ReleaseView
@@ -17,9 +17,11 @@ _ROLLBACK_TIMEOUT_S: Final = 900.0
 _POLL_S: Final = 0.2
 
 
-def pause_training(config: ConfigOption = None, cluster: ClusterOption = None) -> None:
+def pause_training(
+    config: ConfigOption = None, cluster: ClusterOption = None, reason: ReasonOption = ""
+) -> None:
     """Open no further round. Returns once the open one has closed; the model then stays as it is."""
-    api = find_coordinator(config, cluster)
+    api = find_coordinator(config, cluster, reason)
     answer = api.request_json("POST", "/v1/pause", {})
     if answer["is_round_open"]:
         typer.echo(f"The pause is recorded. Waiting for round {answer['round']} to close.", err=True)
@@ -30,9 +32,11 @@ def pause_training(config: ConfigOption = None, cluster: ClusterOption = None) -
     typer.echo(f"Training is paused after round {status['round']}. Clinics keep predicting.")
 
 
-def resume_training(config: ConfigOption = None, cluster: ClusterOption = None) -> None:
+def resume_training(
+    config: ConfigOption = None, cluster: ClusterOption = None, reason: ReasonOption = ""
+) -> None:
     """Open rounds again after `pause`."""
-    answer = find_coordinator(config, cluster).request_json("POST", "/v1/resume", {})
+    answer = find_coordinator(config, cluster, reason).request_json("POST", "/v1/resume", {})
     typer.echo(f"Training continues after round {answer['round']}.")
 
 
@@ -43,12 +47,13 @@ def manage_releases(
     ] = False,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
+    reason: ReasonOption = "",
     as_json: Annotated[bool, typer.Option("--json", help="Print the list as the API answers it.")] = False,
 ) -> None:
     """Keep the current model under a name, as a rollback target; or list releases and daily checkpoints."""
     if is_deletion and not name:
         raise InputError("--delete needs the name of a release")
-    api = find_coordinator(config, cluster)
+    api = find_coordinator(config, cluster, reason)
     if name is None:
         answer = api.request_json("GET", "/v1/releases")
         releases = msgspec.convert(answer["releases"], list[ReleaseView])
@@ -76,12 +81,13 @@ def roll_back_model(
     release: Annotated[str | None, typer.Option(help="Restore this release or daily checkpoint.")] = None,
     config: ConfigOption = None,
     cluster: ClusterOption = None,
+    reason: ReasonOption = "",
 ) -> None:
     """Republish an earlier model under new, higher version numbers."""
     if (round_number is None) == (release is None):
         raise InputError("give exactly one of --round and --release")
     body = {"round": round_number, "release": release}
-    answer = find_coordinator(config, cluster).request_json(
+    answer = find_coordinator(config, cluster, reason).request_json(
         "POST", "/v1/rollbacks", body, _ROLLBACK_TIMEOUT_S
     )
     retired_count = sum(len(record["retired_contributions"]) for record in answer["records"])

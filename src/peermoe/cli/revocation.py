@@ -9,6 +9,7 @@ from peermoe.cli.node_api import (
     ClusterOption,
     ConfigOption,
     NodeApi,
+    ReasonOption,
     find_coordinator,
     load_coordinator_config,
 )
@@ -52,6 +53,7 @@ def revoke_nodes(
     names: Annotated[list[str], typer.Argument(help="Names of clinics or witnesses.")],
     config: ConfigOption = None,
     cluster: ClusterOption = None,
+    reason: ReasonOption = "",
     keeps_contributions: Annotated[
         bool, typer.Option("--keep-contributions", help="Still merge their saved contributions.")
     ] = False,
@@ -60,7 +62,10 @@ def revoke_nodes(
     ] = False,
 ) -> None:
     """Refuse these nodes' keys and unused invitations permanently, and rebuild their replicas."""
-    api, coordinator = find_coordinator(config, cluster), load_coordinator_config(config) if config else None
+    api, coordinator = (
+        find_coordinator(config, cluster, reason),
+        load_coordinator_config(config) if config else None,
+    )
     try:
         api.send_request("GET", "/v1/status")
     except RefusalError as error:

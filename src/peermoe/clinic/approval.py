@@ -19,9 +19,17 @@ from peermoe.data.notes import Notes
 from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.promotions import Adoption, Promotion
-from peermoe.model.evaluation import OutcomeCounts
+from peermoe.model.evaluation import OutcomeCounts, PairedCounts, count_differences, count_outcomes
+from peermoe.model.prediction import Predictions
 from peermoe.protocol.answers import Channel
-from peermoe.protocol.control import AdoptPromotion, Approval, ApprovedServed, EvaluateRelease, ReleaseBlob
+from peermoe.protocol.control import (
+    AdoptPromotion,
+    Approval,
+    ApprovedServed,
+    CompareRelease,
+    EvaluateRelease,
+    ReleaseBlob,
+)
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import Signal
 from peermoe.serving.bundle import Bundle
@@ -134,18 +142,34 @@ class ApprovedChannel:
 
     async def evaluate_release(self, request: EvaluateRelease) -> OutcomeCounts:
         """Score the model that a promotion of the release would serve."""
+        notes = await self._read_test_notes()
+        predictions = await self._predict_with_release(request.release, notes)
+        return count_outcomes(predictions, notes.label_indices, request.urgent_indices)
+
+    async def compare_release(self, request: CompareRelease) -> PairedCounts:
+        notes = await self._read_test_notes()
+        if (approved := self.served) is None:
+            raise RefusalError("not_serving", "this clinic does not serve an approved release yet")
+        candidate = await self._predict_with_release(request.release, notes)
+        baseline = await self._loader.predict_with_bundle(approved, notes)
+        return count_differences(candidate, baseline, notes.label_indices, request.urgent_indices)
+
+    async def _read_test_notes(self) -> Notes:
         await self._training.ingestion.read_exports()
         notes = self._training.ingestion.test_notes
         if notes is None or len(notes.texts) < _MIN_TEST_NOTE_COUNT:
             raise RefusalError("no_test_notes", f"test.csv has fewer than {_MIN_TEST_NOTE_COUNT} notes")
+        return notes
+
+    async def _predict_with_release(self, release: str, notes: Notes) -> Predictions:
         async with self._lock:
-            self._evaluated_blobs = blobs = await self._loader.fetch_release(request.release)
-            manifest = await self._find_manifest(request.release, blobs)
-            if not (manifest and self._is_in_use(request.release, manifest)):
-                manifest = await self._fit_manifest(request.release, blobs)
-            await self._run_function(self._store.write_manifest, manifest, request.release)
+            self._evaluated_blobs = blobs = await self._loader.fetch_release(release)
+            manifest = await self._find_manifest(release, blobs)
+            if not (manifest and self._is_in_use(release, manifest)):
+                manifest = await self._fit_manifest(release, blobs)
+            await self._run_function(self._store.write_manifest, manifest, release)
             await self._delete_unused_files()
-            return await self._loader.score_manifest(manifest, notes, request.urgent_indices)
+            return await self._loader.predict_with_manifest(manifest, notes)
 
     def _create_unavailable_error(self, approval: Approval) -> RefusalError:
         name = approval.promotion.release

@@ -59,7 +59,13 @@ logger = logging.getLogger(__name__)
 
 _PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce | SumSeeds)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
-    Fetch | Store | control.ConfirmSession | control.SumMasks | control.EvaluateRelease | WitnessRequest
+    Fetch
+    | Store
+    | control.ConfirmSession
+    | control.SumMasks
+    | control.EvaluateRelease
+    | control.CompareRelease
+    | WitnessRequest
 )
 
 # Saves wait for the checks of uploads. Merges yield to a round's training.
@@ -403,6 +409,8 @@ class _CoordinatorHandler:
         node, request = self._node, _COORDINATOR_REQUEST_DECODER.decode(body)
         if isinstance(request, control.SumMasks):
             return node.rounds.shared_updates.serve_mask_sum(request)
+        if isinstance(request, control.CompareRelease):
+            return node.approved.compare_release(request)
         if isinstance(request, control.EvaluateRelease):
             return node.approved.evaluate_release(request)
         if isinstance(request, control.ConfirmSession):

@@ -1,6 +1,6 @@
 """Turns a release into this clinic's model of it: fetches the weights, and fits the personal parts."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from contextlib import nullcontext, suppress
 
 import msgspec
@@ -15,9 +15,8 @@ from peermoe.data.notes import Notes
 from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
-from peermoe.model.evaluation import OutcomeCounts, count_outcomes
 from peermoe.model.personalisation import fit_personal_parts
-from peermoe.model.prediction import concatenate_predictions
+from peermoe.model.prediction import Predictions, concatenate_predictions
 from peermoe.protocol.control import DescribeRelease, ReleaseBlob, ReleaseContents
 from peermoe.protocol.link import CompressedFrame, decompress_frame
 from peermoe.runtime.timeouts import limit_running_time
@@ -164,22 +163,23 @@ class ReleaseLoader:
         await self.worker.run_function(weights.preload_experts)
         return await self.worker.run_function(self._create_bundle, manifest, weights)
 
-    async def score_manifest(
-        self, manifest: Manifest, notes: Notes, urgent_indices: Sequence[int]
-    ) -> OutcomeCounts:
-        def score_notes() -> OutcomeCounts:
-            weights = self._storage.open_release(self.store, manifest.blobs)
-            bundle = self._create_bundle(manifest, weights)
+    async def predict_with_manifest(self, manifest: Manifest, notes: Notes) -> Predictions:
+        weights = await self.worker.run_function(self._storage.open_release, self.store, manifest.blobs)
+        bundle = await self.worker.run_function(self._create_bundle, manifest, weights)
+        predictions = await self.predict_with_bundle(bundle, notes)
+        await self.worker.run_function(weights.evict_experts)
+        return predictions
+
+    async def predict_with_bundle(self, bundle: Bundle, notes: Notes) -> Predictions:
+        def predict_notes() -> Predictions:
             with redact_trainer_errors():
                 parts = [
                     bundle.predict_notes(notes.texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
                     for start in range(0, len(notes.texts), _EVALUATION_BATCH_LENGTH)
                 ]
-            weights.evict_experts()
-            predictions = concatenate_predictions(parts, len(self._storage.definition.spec.labels))
-            return count_outcomes(predictions, notes.label_indices, urgent_indices)
+            return concatenate_predictions(parts, len(self._storage.definition.spec.labels))
 
-        return await self.worker.run_function(score_notes)
+        return await self.worker.run_function(predict_notes)
 
     def _create_bundle(self, manifest: Manifest, weights: ReleaseWeights) -> Bundle:
         return self._storage.create_bundle(

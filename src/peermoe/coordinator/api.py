@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from peermoe.config import MAX_DOMAIN_LENGTH
+from peermoe.coordinator.attribution import send_operator_event
 from peermoe.coordinator.core import events
 from peermoe.coordinator.dashboard.links import create_link
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
@@ -190,13 +191,13 @@ class CoordinatorApi:
         return create_json_response(fleet)
 
     @Operation("Continue without the ledger records that the witnesses have lost")
-    async def _accept_loss(self, _: web.Request) -> web.Response:
+    async def _accept_loss(self, request: web.Request) -> web.Response:
         ledger = self._service.ledger
         if ledger.loss_gate.is_blocking and not ledger.find_leader():
             loss = ledger.loss_gate.accept_loss()
-        elif unaccepted := (core := self._service.get_core()).view.state.losses.unaccepted:
+        elif unaccepted := self._service.get_core().view.state.losses.unaccepted:
             loss = unaccepted
-            core.send_event(events.EnrolmentDecided([LossAccepted()]))
+            send_operator_event(self._service, request, events.EnrolmentDecided([LossAccepted()]))
             await self._service.wait_for_commit()
         else:
             raise RefusalError("not_found", "no clinic has reported a record that the ledger lacks")
@@ -206,19 +207,19 @@ class CoordinatorApi:
     async def _assign_domain(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _DomainChange)
         event = events.DomainRequested(body.clinics, body.domain and body.domain.strip().casefold())
-        recorded = self._service.get_core().send_event(event)[-1]
+        recorded = send_operator_event(self._service, request, event)[-1]
         assert isinstance(recorded, events.Recorded)
         await self._service.wait_for_commit()
         return create_json_response(recorded.records[0][1])
 
-    async def _record_revocation(self, body: _Revocation) -> Record:
+    async def _record_revocation(self, request: web.Request, body: _Revocation) -> Record:
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + body.wait_s
         event = events.RevocationRequested(
             body.name, body.keep_contributions, body.discard_copies, body.other_names
         )
         while True:
-            match self._service.get_core().send_event(event):
+            match send_operator_event(self._service, request, event):
                 case [events.Recorded([(_, record)])]:
                     return record
             if get_time() >= deadline:
@@ -235,6 +236,6 @@ class CoordinatorApi:
         body = await decode_body(request, _Revocation)
         self._service.get_core()
         await self._service.ledger.check_majority_without(body.name)
-        record = await self._record_revocation(body)
+        record = await self._record_revocation(request, body)
         await self._service.wait_for_commit()
         return create_json_response(record)

@@ -15,7 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from peermoe.config import format_address
-from peermoe.coordinator.core.events import EnrolmentDecided
+from peermoe.coordinator.core.events import Attributed, EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.coordinator.standby_feed import ReadClaims
 from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
@@ -87,7 +87,7 @@ class _ServiceLedger:
         return {name: item.identity.key for name, item in self._service.ledger.connections.items()}
 
     def apply_records(self, *records: Record) -> None:
-        self._service.get_core().send_event(EnrolmentDecided(records))
+        self._service.get_core().send_event(Attributed(EnrolmentDecided(records), "enrolment"))
 
     async def commit_records(self, *records: Record) -> None:
         self.apply_records(*records)

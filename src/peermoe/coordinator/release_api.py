@@ -7,8 +7,9 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from peermoe.coordinator.attribution import read_attribution, send_operator_event
 from peermoe.coordinator.core import events
-from peermoe.coordinator.fleet_evaluation import evaluate_fleet
+from peermoe.coordinator.fleet_evaluation import compare_releases, evaluate_fleet
 from peermoe.coordinator.holder_probes import find_unreachable_holders
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import MAX_SLEEP_S, POLL_S
@@ -24,6 +25,7 @@ from peermoe.protocol.reports import FleetEvaluation, ReleaseView
 
 _HOLDER_ATTEMPTS = 60
 _MAX_ATTEMPTS = 600
+_Timeout = Annotated[float, msgspec.Meta(gt=0, le=MAX_SLEEP_S)]
 
 
 class _NewRelease(msgspec.Struct):
@@ -45,12 +47,16 @@ class _Promotion(msgspec.Struct, forbid_unknown_fields=True):
 
     release: str
     clinics: Annotated[list[str], msgspec.Meta(min_length=1)] | None = None
+    # Skips the comparison with each clinic's approved release.
+    force: bool = False
+    # For a clinic's part of that comparison.
+    timeout_s: _Timeout = 600
 
 
 class _Evaluation(msgspec.Struct):
     # By default acuity 1 and 2.
     urgent_labels: list[str] | None = None
-    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_SLEEP_S)] = 600
+    timeout_s: _Timeout = 600
 
 
 def _describe_release(state: LedgerState, name: str, lost_names: Container[str] = ()) -> ReleaseView:
@@ -89,7 +95,7 @@ class ReleaseApi:
     @Operation("Pause or resume training")
     async def _set_paused(self, request: web.Request) -> web.Response:
         core = self._service.get_core()
-        core.send_event(events.PauseRequested(request.path == "/v1/pause"))
+        send_operator_event(self._service, request, events.PauseRequested(request.path == "/v1/pause"))
         state = core.view.state
         answer = {
             "is_paused": state.is_paused,
@@ -102,12 +108,12 @@ class ReleaseApi:
     async def _open_round(self, request: web.Request) -> web.Response:
         core = self._service.get_core()
         number = decode_query(request, _RoundQuery).round or core.view.state.round_number + 1
-        core.send_event(events.RoundRequested(number))
+        send_operator_event(self._service, request, events.RoundRequested(number))
         return await self._answer_after_commit(
             {"round": number, "has_opened": core.view.state.round_number >= number}
         )
 
-    @Operation("Named releases and daily checkpoints", (Scope.MONITOR,))
+    @Operation("Named releases and daily checkpoints", (Scope.MONITOR, Scope.APPROVE))
     async def _list_releases(self, _: web.Request) -> web.Response:
         view = self._service.get_core().view
         lost_names = view.find_lost_releases()
@@ -118,15 +124,22 @@ class ReleaseApi:
     async def _create_release(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _NewRelease)).name
         core = self._service.get_core()
-        core.send_event(events.ReleaseRequested(name))
+        send_operator_event(self._service, request, events.ReleaseRequested(name))
         return await self._answer_after_commit(_describe_release(core.view.state, name))
 
     @Operation("Stop keeping a release")
     async def _delete_release(self, request: web.Request) -> web.Response:
-        self._service.get_core().send_event(events.ReleaseDeletionRequested(request.match_info["name"]))
+        send_operator_event(
+            self._service, request, events.ReleaseDeletionRequested(request.match_info["name"])
+        )
         return await self._answer_after_commit({})
 
-    @Operation("Score a release on every clinic's test notes", answer=FleetEvaluation, body=_Evaluation)
+    @Operation(
+        "Score a release on every clinic's test notes",
+        (Scope.APPROVE,),
+        answer=FleetEvaluation,
+        body=_Evaluation,
+    )
     async def _evaluate_release(self, request: web.Request) -> web.Response:
         body, name = await decode_body(request, _Evaluation), request.match_info["name"]
         view = self._service.get_core().view
@@ -140,35 +153,47 @@ class ReleaseApi:
         )
         return create_json_response(evaluation)
 
-    @Operation("Approve a release for some or all clinics", body=_Promotion)
+    @Operation("Approve a release for some or all clinics", (Scope.APPROVE,), body=_Promotion)
     async def _promote_release(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Promotion)
-        core = self._service.get_core()
-        core.send_event(events.PromotionRequested(body.release, body.clinics or ()))
-        index = core.view.state.promotions
+        # An invalid header is refused before the comparison.
+        read_attribution(request)
+        view, absent_clinics = self._service.get_core().view, {}
+        if not body.force:
+            connections = self._service.get_connections()
+            absent_clinics = await compare_releases(
+                view, connections, body.release, body.clinics, body.timeout_s
+            )
+        event = events.PromotionRequested(body.release, body.clinics or (), body.force)
+        send_operator_event(self._service, request, event)
+        index = self._service.get_core().view.state.promotions
         promotion = index.get_promotion(body.clinics[0]) if body.clinics else index.default
         assert promotion
-        return await self._answer_after_commit({"release": body.release, "version": promotion.version})
+        return await self._answer_after_commit(
+            {"release": body.release, "version": promotion.version, "uncompared_clinics": absent_clinics}
+        )
 
     @Operation("Republish the model of a round or a release", body=_Rollback)
     async def _roll_back_model(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Rollback)
         if (body.round is None) == (body.release is None):
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
-        return await self._commit_rollback(body.release if body.release is not None else body.round or 0)
+        return await self._commit_rollback(
+            request, body.release if body.release is not None else body.round or 0
+        )
 
     async def _probe_holders(self, groups: frozenset[tuple[str, ...]]) -> frozenset[str]:
         view, sessions = self._service.get_core().view, self._service.get_connections()
         return await find_unreachable_holders(view, sessions, self._service.endpoint.detector, groups)
 
-    async def _commit_rollback(self, target: int | str) -> web.Response:
+    async def _commit_rollback(self, request: web.Request, target: int | str) -> web.Response:
         attempt_count = 0
         norm_histories = self._service.get_core().read_norm_histories(target)
         confirmed: set[str] = set()
 
         def send_request() -> list[events.Effect]:
             event = events.RollbackRequested(target, 2 * POLL_S, norm_histories, frozenset(confirmed))
-            return self._service.get_core().send_event(event)
+            return send_operator_event(self._service, request, event)
 
         for _ in range(_MAX_ATTEMPTS):
             match effects := send_request():

@@ -101,9 +101,8 @@ class Sessions:
             return self._exchange.serve_fetch(connection, msgspec.structs.replace(request, upstream=None))
         if isinstance(request, link.ImportApiTokens):
             index, clinic = self._core.view.state.api_tokens, connection.identity.name
-            self._core.send_event(
-                events.EnrolmentDecided(index.list_missing_records(request.token_set, clinic))
-            )
+            event = events.EnrolmentDecided(index.list_missing_records(request.token_set, clinic))
+            self._core.send_event(events.Attributed(event, f"token file of {clinic}"))
             return self._answer_after_commit(link.ApiTokens(index.create_set(clinic)))
         if isinstance(request, control.DescribeRelease):
             return self._describe_release(connection, request)

@@ -7,7 +7,8 @@ from collections.abc import Mapping
 import msgspec
 from aiohttp import web
 
-from peermoe.coordinator.core.events import EnrolmentDecided
+from peermoe.coordinator.attribution import read_attribution
+from peermoe.coordinator.core.events import Attributed, EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.coordinator.standby_tokens import StandbyTokenChecks
 from peermoe.coordinator.token_lease import TokenLease
@@ -71,11 +72,11 @@ class LedgerTokenStore(TokenStore):
             raise RefusalError("catching_up", "this coordinator has no copy of the ledger to check the token")
         return state.api_tokens.create_set().import_file(self.read_token_set()).tokens
 
-    def _append_records(self, token_set: TokenSet) -> TokenSet:
+    def _append_records(self, token_set: TokenSet, actor: str = "token file", reason: str = "") -> TokenSet:
         """Return the ledger's tokens after the merge."""
         core = self._service.get_core()
         if records := core.view.state.api_tokens.list_missing_records(token_set):
-            core.send_event(EnrolmentDecided(records))
+            core.send_event(Attributed(EnrolmentDecided(records), actor, reason))
         return core.view.state.api_tokens.create_set()
 
     @Operation("The scoped tokens in the ledger", answer=TokenSet)
@@ -101,7 +102,7 @@ class LedgerTokenStore(TokenStore):
             token_set = self.read_token_set()
         token_set = self._append_records(token_set)
         if has_token := token_set.has_name(name):
-            token_set = self._append_records(token_set.create_revocation(name))
+            token_set = self._append_records(token_set.create_revocation(name), *read_attribution(request))
         # The revocation of an interrupted or offline command may not be in force everywhere yet.
         if token_set.has_revocation(name):
             await self._service.wait_for_commit()

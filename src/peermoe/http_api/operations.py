@@ -13,6 +13,8 @@ from peermoe.http_api.tokens import Scope, Token
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Any])
 
 BINARY = "application/octet-stream"
+# Under this key, an authenticated request has its `Token`.
+TOKEN_KEY = "token"
 
 
 class ErrorAnswer(msgspec.Struct):

@@ -25,7 +25,7 @@ from peermoe.http_api.content import (
     decode_body,
     streamed_sizes,
 )
-from peermoe.http_api.operations import Operation, build_openapi, get_operation
+from peermoe.http_api.operations import TOKEN_KEY, Operation, build_openapi, get_operation
 from peermoe.http_api.tls import create_tls_context
 from peermoe.http_api.tokens import Scope, Token, TokenStore
 from peermoe.runtime.crash_points import CrashPoint, armed_points
@@ -56,6 +56,7 @@ STATUS_BY_CODE = {
     "not_promoted": 409,
     "approved_only": 409,
     "release_promoted": 409,
+    "release_worse": 409,
     "training_stopped": 409,
     "unknown_base": 409,
     "forked_base": 409,
@@ -268,6 +269,7 @@ class HttpServer(Collector):
                     raise RefusalError(
                         "insufficient_scope", f"the token {token.name!r} lacks the scope {scopes}"
                     )
+                request[TOKEN_KEY] = token
             if operation.is_thread_safe:
                 return await handler(request), token
             if token and request.method != "GET":

@@ -27,6 +27,7 @@ class Scope(enum.StrEnum):
     PREDICT = "predict"
     CONTRIBUTE = "contribute"
     MONITOR = "monitor"
+    APPROVE = "approve"
     ADMIN = "admin"
 
 

@@ -4,6 +4,9 @@ from collections.abc import Collection
 
 import msgspec
 
+# No clinic has this name.
+_ALL_CLINICS = ""
+
 
 class Promotion(msgspec.Struct, frozen=True, array_like=True):
     release: str
@@ -23,6 +26,15 @@ class PromotionIndex(msgspec.Struct):
     default: Promotion | None = None
     by_clinic: dict[str, Promotion] = {}
     adoptions: dict[str, Adoption] = {}
+    # release -> the clinics for which a later promotion has replaced it; `_ALL_CLINICS` if it was the default
+    replaced: dict[str, set[str]] = {}
+
+    def needs_comparison(self, clinic: str, release: str) -> bool:
+        """Whether the clinic has an approved release, and `release` was never approved for it."""
+        current = self.get_promotion(clinic)
+        is_earlier = not self.replaced.get(release, set()).isdisjoint((clinic, _ALL_CLINICS))
+        is_default = self.default is not None and self.default.release == release
+        return current is not None and not (current.release == release or is_earlier or is_default)
 
     def get_promotion(self, clinic: str) -> Promotion | None:
         return self.by_clinic.get(clinic, self.default)
@@ -35,6 +47,9 @@ class PromotionIndex(msgspec.Struct):
 
     def add_promotion(self, promotion: Promotion, clinics: Collection[str]) -> None:
         """Without `clinics`, it replaces every earlier promotion."""
+        for clinic in clinics or (*self.by_clinic, _ALL_CLINICS):
+            if previous := self.get_promotion(clinic):
+                self.replaced.setdefault(previous.release, set()).add(clinic)
         if clinics:
             self.by_clinic.update(dict.fromkeys(clinics, promotion))
             if self.default and self.default.release == promotion.release:
@@ -70,7 +85,8 @@ class PromotionIndex(msgspec.Struct):
         return next((name for name, item in self.by_clinic.items() if item.release == release), None)
 
     def forget_release(self, release: str) -> None:
-        """Only a ledger of release 0.2.0 deletes the release of a revoked clinic."""
+        self.replaced.pop(release, None)
+        # Only a ledger of release 0.2.0 deletes the release of a revoked clinic.
         for clinic in [name for name, item in self.by_clinic.items() if item.release == release]:
             del self.by_clinic[clinic]
             self.adoptions.pop(clinic, None)

@@ -2,7 +2,7 @@
 
 import zlib
 from pathlib import Path
-from typing import Any, Final, Literal, Protocol
+from typing import Any, Final, Literal, Protocol, Self
 
 import msgspec
 
@@ -57,6 +57,18 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True, tag_field="type"):
     pass
 
 
+class OperatorRecord(_Record, frozen=True, kw_only=True):
+    """The fields are unset if the coordinator decided by itself, and in records of releases up to 0.2."""
+
+    actor: str | msgspec.UnsetType = msgspec.UNSET
+    # Unix time.
+    time: float | msgspec.UnsetType = msgspec.UNSET
+    reason: str | msgspec.UnsetType = msgspec.UNSET
+
+    def add_attribution(self, actor: str, time: float, reason: str) -> Self:
+        return msgspec.structs.replace(self, actor=actor, time=time, reason=reason)
+
+
 class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     """The genesis record. Every node has a copy beside its configuration."""
 
@@ -100,7 +112,7 @@ class RecordsLost(_Record, frozen=True, kw_only=True, tag="records_lost"):
     clinics: tuple[str, ...]
 
 
-class LossAccepted(_Record, frozen=True, kw_only=True, tag="loss_accepted"):
+class LossAccepted(OperatorRecord, frozen=True, kw_only=True, tag="loss_accepted"):
     """The operator has accepted every earlier `RecordsLost`."""
 
 
@@ -111,12 +123,17 @@ class NodeEnrolled(_Record, frozen=True, kw_only=True, tag="node_enrolled"):
     invitation: str
 
 
-class NodeRevoked(_Record, frozen=True, kw_only=True, tag="node_revoked"):
+class NodeRevoked(OperatorRecord, frozen=True, kw_only=True, tag="node_revoked"):
     name: str
     role: str
     keys: tuple[str, ...]
+    # The cause, such as "revoked" or "left".
     reason: str
     retired_contributions: tuple[str, ...] = ()
+    operator_reason: str | msgspec.UnsetType = msgspec.UNSET
+
+    def add_attribution(self, actor: str, time: float, reason: str) -> Self:
+        return msgspec.structs.replace(self, actor=actor, time=time, operator_reason=reason)
 
 
 class WitnessesJoining(_Record, frozen=True, kw_only=True, tag="witnesses_joining"):
@@ -131,14 +148,14 @@ class WitnessesAdded(_Record, frozen=True, kw_only=True, tag="witnesses_added"):
     names: tuple[str, ...]
 
 
-class ClinicExcluded(_Record, frozen=True, kw_only=True, tag="clinic_excluded"):
+class ClinicExcluded(OperatorRecord, frozen=True, kw_only=True, tag="clinic_excluded"):
     """Until its `NodeRevoked`, the clinic is only a source of repair."""
 
     clinic: str
     keeps_contributions: bool
 
 
-class InvitationsChanged(_Record, frozen=True, kw_only=True, tag="invitations_changed"):
+class InvitationsChanged(OperatorRecord, frozen=True, kw_only=True, tag="invitations_changed"):
     # identifier -> the names of its clinic, and of its witness if it has one
     issued: dict[str, tuple[str, ...]] = {}
     # Identifiers.
@@ -162,7 +179,7 @@ class ClaimsWithdrawn(_Record, frozen=True, kw_only=True, tag="claims_withdrawn"
     cutoff_ms: int
 
 
-class TokenCreated(_Record, frozen=True, kw_only=True, tag="token_created"):
+class TokenCreated(OperatorRecord, frozen=True, kw_only=True, tag="token_created"):
     """A scoped API token. `digest` is the SHA-256 of its secret."""
 
     name: str
@@ -175,7 +192,7 @@ class TokenCreated(_Record, frozen=True, kw_only=True, tag="token_created"):
     clinic: str | None = None
 
 
-class TokenRevoked(_Record, frozen=True, kw_only=True, tag="token_revoked"):
+class TokenRevoked(OperatorRecord, frozen=True, kw_only=True, tag="token_revoked"):
     name: str
     identifiers: tuple[str, ...] = ()
     # From release 0.2 or older: the Unix time before which the name's tokens of those releases are revoked.
@@ -193,7 +210,7 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
     witness: str | None = None
 
 
-class DomainAssigned(_Record, frozen=True, kw_only=True, tag="domain_assigned"):
+class DomainAssigned(OperatorRecord, frozen=True, kw_only=True, tag="domain_assigned"):
     """The operator's choice replaces the clinics' own declaration. None restores that."""
 
     clinics: tuple[str, ...]
@@ -213,6 +230,10 @@ class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"
     without_notes: tuple[str, ...] = ()
     with_too_few_notes: tuple[str, ...] = ()
     insufficient_note_counts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+
+
+class RoundRequested(OperatorRecord, frozen=True, kw_only=True, tag="round_requested"):
+    round: int
 
 
 class RoundOpened(_Record, frozen=True, kw_only=True, tag="round_opened"):
@@ -364,7 +385,7 @@ class ContributionLost(_Record, frozen=True, kw_only=True, tag="contribution_los
     contribution_id: str
 
 
-class VersionRolledBack(_Record, frozen=True, kw_only=True, tag="version_rolled_back"):
+class VersionRolledBack(OperatorRecord, frozen=True, kw_only=True, tag="version_rolled_back"):
     expert: int
     lineage: int
     version: int
@@ -436,17 +457,17 @@ class LineageClosed(_Record, frozen=True, kw_only=True, tag="lineage_closed"):
     lineage: int
 
 
-class TrainingPaused(_Record, frozen=True, kw_only=True, tag="training_paused"):
+class TrainingPaused(OperatorRecord, frozen=True, kw_only=True, tag="training_paused"):
     """No round opens after `round` until training is resumed."""
 
     round: int
 
 
-class TrainingResumed(_Record, frozen=True, kw_only=True, tag="training_resumed"):
+class TrainingResumed(OperatorRecord, frozen=True, kw_only=True, tag="training_resumed"):
     round: int
 
 
-class ReleaseCreated(_Record, frozen=True, kw_only=True, tag="release_created"):
+class ReleaseCreated(OperatorRecord, frozen=True, kw_only=True, tag="release_created"):
     """Names the heads and cohorts at this point of the ledger."""
 
     name: str
@@ -457,7 +478,7 @@ class ReleaseCreated(_Record, frozen=True, kw_only=True, tag="release_created"):
     kept_digests: tuple[str, ...] = ()
 
 
-class ReleaseDeleted(_Record, frozen=True, kw_only=True, tag="release_deleted"):
+class ReleaseDeleted(OperatorRecord, frozen=True, kw_only=True, tag="release_deleted"):
     name: str
 
 
@@ -469,13 +490,15 @@ class ReleaseHoldersChanged(_Record, frozen=True, kw_only=True, tag="release_hol
     holders: tuple[str, ...]
 
 
-class ReleasePromoted(_Record, frozen=True, kw_only=True, tag="release_promoted"):
+class ReleasePromoted(OperatorRecord, frozen=True, kw_only=True, tag="release_promoted"):
     """Its sequence is the version number of the channel `approved` at `clinics`, or if empty at all."""
 
     name: str
     clinics: tuple[str, ...]
     # Those of `clinics` that the operator did not name, and that keep their models.
     renumbered_clinics: tuple[str, ...] = ()
+    # True if the operator skipped the comparison with the approved release.
+    is_forced: bool = False
 
 
 class PromotionAdopted(_Record, frozen=True, kw_only=True, tag="promotion_adopted"):
@@ -501,6 +524,7 @@ Record = (
     | DomainAssigned
     | DomainsAvailable
     | ClinicExcluded
+    | RoundRequested
     | RoundOpened
     | RoundClosed
     | ContributionSaved

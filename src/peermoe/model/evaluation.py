@@ -39,7 +39,7 @@ _Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
 
 
 class OutcomeCounts(msgspec.Struct, frozen=True, array_like=True):
-    """All that a clinic reveals when it scores a release."""
+    """All that a clinic reveals when it scores one release."""
 
     note_count: _Count = 0
     correct_count: _Count = 0
@@ -56,19 +56,52 @@ def count_outcomes(
     return OutcomeCounts(*map(int, (*counts, _count_under_triaged(matrix, urgent_indices))))
 
 
+class PairedCounts(msgspec.Struct, frozen=True, array_like=True):
+    """The notes on which only one of a candidate and the approved model errs."""
+
+    new_error_count: _Count = 0
+    fixed_error_count: _Count = 0
+    new_under_triage_count: _Count = 0
+    fixed_under_triage_count: _Count = 0
+
+
+def count_differences(
+    candidate: Predictions, approved: Predictions, label_indices: Sequence[int], urgent_indices: Sequence[int]
+) -> PairedCounts:
+    labels, counts = np.asarray(label_indices), []
+    label_count = candidate.probabilities.shape[1]
+    for is_error in (
+        ~np.eye(label_count, label_count + 1, dtype=bool),
+        _mark_under_triage(label_count, urgent_indices),
+    ):
+        new, old = (is_error[labels, _list_columns(item)] for item in (candidate, approved))
+        counts += [int((new & ~old).sum()), int((old & ~new).sum())]
+    return PairedCounts(*counts)
+
+
 def sum_outcomes(items: Iterable[OutcomeCounts]) -> OutcomeCounts:
     return OutcomeCounts(*map(sum, zip(*map(msgspec.structs.astuple, items), strict=True)))
 
 
+def _list_columns(predictions: Predictions) -> NDArray[np.intp]:
+    """Return each prediction's column in a confusion matrix."""
+    indices = predictions.label_indices
+    return np.where(indices == ABSTAINED, predictions.probabilities.shape[1], indices)
+
+
+def _mark_under_triage(label_count: int, urgent_indices: Sequence[int]) -> NDArray[np.bool_]:
+    """Return the cells of a confusion matrix that are under-triage.
+
+    Urgency rises towards the end of the label set to which `urgent_indices` are nearer.
+    """
+    is_last_most_urgent = 2 * sum(urgent_indices) > (label_count - 1) * len(urgent_indices)
+    ranks = np.arange(label_count)[:: -1 if is_last_most_urgent else 1]
+    is_urgent = np.isin(np.arange(label_count), urgent_indices)
+    return is_urgent[:, None] & (np.append(ranks, label_count) > ranks[:, None])
+
+
 def _count_under_triaged(matrix: NDArray[np.int_], urgent_indices: Sequence[int]) -> int:
-    """Urgency rises towards the end of the label set to which `urgent_indices` are nearer."""
-    is_last_most_urgent = 2 * sum(urgent_indices) > (len(matrix) - 1) * len(urgent_indices)
-    ranked = sorted(range(len(matrix)), reverse=is_last_most_urgent)
-    return sum(
-        int(matrix[index].sum() - matrix[index, ranked[: rank + 1]].sum())
-        for rank, index in enumerate(ranked)
-        if index in urgent_indices
-    )
+    return int(matrix[_mark_under_triage(len(matrix), urgent_indices)].sum())
 
 
 def evaluate_predictions(
@@ -79,7 +112,7 @@ def evaluate_predictions(
     label_count = predictions.probabilities.shape[1]
     is_answered, is_correct = predicted != ABSTAINED, predicted == labels
     matrix = np.zeros((label_count, label_count + 1), int)
-    np.add.at(matrix, (labels, np.where(is_answered, predicted, label_count)), 1)
+    np.add.at(matrix, (labels, _list_columns(predictions)), 1)
     confidences, outcomes = predictions.probabilities.max(axis=1)[is_answered], is_correct[is_answered]
     bins = np.minimum(confidences * _BIN_COUNT, _BIN_COUNT - 1).astype(int)
     calibration = [

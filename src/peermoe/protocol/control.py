@@ -347,6 +347,10 @@ class EvaluateRelease(_Message, frozen=True):
     urgent_indices: list[Count]
 
 
+class CompareRelease(EvaluateRelease, frozen=True):
+    """A call, answered with the `PairedCounts` against the approved model that the clinic serves."""
+
+
 class Welcome(_Message, frozen=True):
     joined_sequence: int
     # expert -> the head's number on the clinic's lineage

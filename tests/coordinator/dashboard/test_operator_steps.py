@@ -204,8 +204,8 @@ def test_pause_release_and_rollback_are_shown_and_outdate_the_accuracy(network, 
 def test_events_name_each_action_with_its_target_and_time(network, dashboard):
     events, other_name = dashboard.locator("#events li"), network.clinic_names[0]
     network.run_command(COORDINATOR, "release", "pilot")
-    network.run_command(COORDINATOR, "promote", "pilot", "--clinic", other_name)
-    network.run_command(COORDINATOR, "promote", "pilot", "--clinic", network.clinic)
+    network.run_command(COORDINATOR, "promote", "--force", "pilot", "--clinic", other_name)
+    network.run_command(COORDINATOR, "promote", "--force", "pilot", "--clinic", network.clinic)
     expect(events.first).to_have_text(
         re.compile(rf"Round \d+, .*\d:\d\d.*: Release pilot promoted to {network.clinic}$")
     )
@@ -225,7 +225,7 @@ def test_events_name_each_action_with_its_target_and_time(network, dashboard):
 def test_releases_show_who_serves_which_and_a_lost_approval_stays_flagged(network, dashboard):
     name, row = network.clinic, dashboard.locator(f"#release-rows [data-key={network.clinic}]")
     network.run_command(COORDINATOR, "release", "first")
-    network.run_command(COORDINATOR, "promote", "first")
+    network.run_command(COORDINATOR, "promote", "--force", "first")
     expect(row).to_have_text(re.compile(rf"{name}first([\d.]+% \u2192 [\d.]+%( worse)?){{2}}$"))
     network.kill_node(name)
     # Other notes cannot reproduce the approved fit.
@@ -240,11 +240,11 @@ def test_releases_show_who_serves_which_and_a_lost_approval_stays_flagged(networ
     while (overview := network.wait_for_json(COORDINATOR, "/v1/overview"))["status"]["round"] < last_round:
         assert name in [clinic["name"] for clinic in overview["flagged_clinics"]]
         dashboard.wait_for_timeout(200)
-    network.run_command(COORDINATOR, "promote", "first", "--clinic", name)
+    network.run_command(COORDINATOR, "promote", "--force", "first", "--clinic", name)
     expect(flagged).to_have_count(0)
     network.kill_node(name)
     network.run_command(COORDINATOR, "release", "second")
-    network.post_json(COORDINATOR, "/v1/promotions", {"release": "second"})
+    network.post_json(COORDINATOR, "/v1/promotions", {"release": "second", "force": True})
     expect(dashboard.locator("#release-counts")).to_contain_text("1 on first; 5 on second; 1 not on their")
     expect(row).to_contain_text("first; not yet second")
     network.start_node(name)

@@ -154,7 +154,7 @@ class DomainRequested(_Item, frozen=True):
 
 
 class RoundRequested(_Item, frozen=True):
-    """It is not recorded, so the driver repeats it until `round` has opened."""
+    """It does not outlive the epoch, so the driver repeats it until `round` has opened."""
 
     round: int
 
@@ -171,6 +171,7 @@ class PromotionRequested(_Item, frozen=True):
     name: str
     # Empty for all clinics.
     clinics: Sequence[str]
+    is_forced: bool = False
 
 
 class RollbackRequested(_Item, frozen=True):
@@ -183,6 +184,14 @@ class RollbackRequested(_Item, frozen=True):
     norm_histories: dict[tuple[int, int], NormHistory] = {}
     # The clinics that have answered since the request began. With None, every lease is trusted.
     confirmed: frozenset[str] | None = None
+
+
+class Attributed(_Item, frozen=True):
+    """The operator's records that `event` causes name `actor`, the time and `reason`."""
+
+    event: "OperatorEvent | RevocationRequested"
+    actor: str
+    reason: str = ""
 
 
 OperatorEvent = (
@@ -214,6 +223,7 @@ Event = (
     | SharedWeightsComputed
     | SharedStepEnded
     | ProblemFound
+    | Attributed
     | OperatorEvent
 )
 

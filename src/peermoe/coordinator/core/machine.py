@@ -82,6 +82,12 @@ class CoordinatorMachine:
                 self._flush_output()
             case events.Tick():
                 pass
+            case events.Attributed(request, actor, reason):
+                self._context.outbox.attribution = actor, self._scheduler.get_wall_time(), reason
+                try:
+                    return self.step(request, now)
+                finally:
+                    self._context.outbox.attribution = None
             case events.RevocationRequested():
                 self._handle_revocation(event)
             case events.ClockStepped(offset):
@@ -195,8 +201,8 @@ class CoordinatorMachine:
                 releases.create_release(context, name, self._scheduler.get_wall_time())
             case events.ReleaseDeletionRequested(name):
                 releases.delete_release(context, name)
-            case events.PromotionRequested(name, clinics):
-                promotions.promote_release(context, name, clinics, self.view.find_lost_releases())
+            case events.PromotionRequested(name, clinics, is_forced):
+                promotions.promote_release(context, name, clinics, self.view.find_lost_releases(), is_forced)
             case events.RollbackRequested(target, delay_s, histories, confirmed):
                 repairer = self._repairer
                 if isinstance(target, int):

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from peermoe.ledger.records import Record
+from peermoe.ledger.records import OperatorRecord, Record
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol import control
 from peermoe.protocol.control import CoordinatorMessage
@@ -35,10 +35,14 @@ class Outbox:
         self._records: list[Record] = []
         # Called after each record is applied.
         self.on_record: Callable[[Record], None] = lambda _: None
+        # The actor, time and reason of the operator's request that is being handled.
+        self.attribution: tuple[str, float, str] | None = None
         self._needs_commit = False
         self._messages: dict[str, list[CoordinatorMessage]] = defaultdict(list)
 
     def append_record(self, record: Record) -> int:
+        if self.attribution and isinstance(record, OperatorRecord):
+            record = record.add_attribution(*self.attribution)
         sequence = self.state.apply_record(record)
         self._records.append(record)
         self.on_record(record)

@@ -17,7 +17,11 @@ def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
 
 
 def promote_release(
-    context: Context, name: str, clinics: Sequence[str], lost_releases: Container[str] = ()
+    context: Context,
+    name: str,
+    clinics: Sequence[str],
+    lost_releases: Container[str] = (),
+    is_forced: bool = False,
 ) -> None:
     """Without `clinics`, the promotion applies to all.
 
@@ -41,7 +45,10 @@ def promote_release(
         if clinics and (promotion := index.get_promotion(clinic)) and promotion.release == name
     }
     record = ReleasePromoted(
-        name=name, clinics=tuple(sorted({*clinics, *renumbered})), renumbered_clinics=tuple(renumbered)
+        name=name,
+        clinics=tuple(sorted({*clinics, *renumbered})),
+        renumbered_clinics=tuple(renumbered),
+        is_forced=is_forced,
     )
     context.outbox.append_record(record)
     version = context.state.sequence + context.state.losses.promotion_offset

@@ -23,7 +23,7 @@ from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import RoundClosed, RoundOpened
+from peermoe.ledger.records import RoundClosed, RoundOpened, RoundRequested
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
@@ -119,6 +119,8 @@ class Scheduler:
             raise RefusalError("training_stopped", "training is paused; run `peermoe resume` first")
         if not self.has_training_left() or (self._is_same_run() and self._is_last_round()):
             raise RefusalError("training_stopped", f"the limit of {self._config.limit} rounds is reached")
+        if self._requested_round != number:
+            self._context.outbox.append_record(RoundRequested(round=number))
         self._requested_round = number
 
     def finish_rollback(self) -> None:
