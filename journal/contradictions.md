@@ -5,26 +5,26 @@ a wrong description is corrected on its page.
 
 | Subject | Verdict |
 |---|---|
-| Private keys are never sent; founding witnesses received theirs | Bug, [fixed](bug-founding-keys-sent.md). |
-| Crash loops stay in the allowance; some do not | Bug, [fixed in part](bug-restart-loops-from-old-disks.md). The README lists the loops that remain, and deployment.md points there. |
-| One allowance a round; a long round gets another | Bug, [fixed](bug-long-round-allowance.md) except for the probes of a long outage, which the README lists. |
-| A refusal ends every earlier submission; only if its connection was closed | Bug, [fixed](bug-refused-delta-saved-later.md). api.md no longer has the condition. |
-| A count of 0 means two copies of everything; a version without a copy is not counted | Bug, [fixed](bug-lost-version-not-reported.md) with `lost_count`, which simulation.md now names. |
-| Operators wait for a count of 0; it seldom reaches 0 under constant pauses | Bug, [fixed](bug-paused-holders-are-not-replaced.md) for versions that were never copied. A newly silent holder must raise the count, as monitoring.md now says. |
+| Private keys are never sent; founding witnesses received theirs | Bug, [fixed](bugs/founding-keys-sent.md). |
+| Crash loops stay in the allowance; some do not | Bug, [fixed in part](bugs/restart-loops-from-old-disks.md). The README lists the loops that remain, and deployment.md points there. |
+| One allowance a round; a long round gets another | Bug, [fixed](bugs/long-round-allowance.md) except for the probes of a long outage, which the README lists. |
+| A refusal ends every earlier submission; only if its connection was closed | Bug, [fixed](bugs/refused-delta-saved-later.md). api.md no longer has the condition. |
+| A count of 0 means two copies of everything; a version without a copy is not counted | Bug, [fixed](bugs/lost-version-not-reported.md) with `lost_count`, which simulation.md now names. |
+| Operators wait for a count of 0; it seldom reaches 0 under constant pauses | Bug, [fixed](bugs/paused-holders-are-not-replaced.md) for versions that were never copied. A newly silent holder must raise the count, as monitoring.md now says. |
 | 1.5 or 2.5 times the model on disk | Description: the changelog omitted an inbound clinic's steps. It also lacked 0.2.0's two to four packages of each expert, which exceed both figures for dense models. |
 | The coordinator sees only masked sums; also counts, norms and accuracy | Description: the README's summary was wrong. privacy.md lists the fields. |
-| The vocabulary removes names; some pass | [Bug](bug-names-that-are-words.md), open in part and in the README. privacy.md's summary now says so. |
-| No version goes backwards; across clinics that needs `min_version` | [Bug](bug-versions-go-backwards-across-clinics.md), open for a caller without state and in the README. faults.md no longer exempts it. |
+| The vocabulary removes names; some pass | [Bug](bugs/names-that-are-words.md), open in part and in the README. privacy.md's summary now says so. |
+| No version goes backwards; across clinics that needs `min_version` | [Bug](bugs/versions-go-backwards-across-clinics.md), open for a caller without state and in the README. faults.md no longer exempts it. |
 | API contributions merge in the next round; they may wait | Description: api.md lacked the conditions. Without the wait for the trainers' first merge, a delta's norm would have no bound. |
 | Exit code 1 or 2 for a node that does not answer | Description: `audit` reserves 1 for a violation, and released scripts rely on that. cli.md names the exception. |
 | A clinic's API is local; it can serve HTTPS | Description: `audit` skips the holdings because it lacks the clinics' URLs and tokens. Its page and its message now say so. |
 | Only the coordinator's API revokes; `leave` and `--replace` do too | Description: those revoke only the clinic's own or replaced keys. |
 | Shared updates are weighted by the count or by its square root | Description: the square root in the built-in and neural models, and the count in `MeanAggregator`. |
-| Only the newest invitation works; a standby accepts a withdrawn one | Bug, [fixed](bug-claims-not-checked.md): the ledger revokes such keys. deployment.md names the interval before that. |
+| Only the newest invitation works; a standby accepts a withdrawn one | Bug, [fixed](bugs/claims-not-checked.md): the ledger revokes such keys. deployment.md names the interval before that. |
 | Every clinic is at the head; rural clinics lag | Description: a download takes time, and an answer names its versions. |
 | One disk may be lost; two witnesses may lose their copies | Description: the first limit is for blobs, and the second for the ledger. |
 | Every request needs a token; three paths do not | Description. |
-| State of 0.1.0 keeps working; small experts are refused | Bug, fixed: an existing network starts, and its rounds shrink. Its [server bytes](bug-tiny-experts-exceed-allowance.md) are a known issue. |
+| State of 0.1.0 keeps working; small experts are refused | Bug, fixed: an existing network starts, and its rounds shrink. Its [server bytes](bugs/tiny-experts-exceed-allowance.md) are a known issue. |
 
 ## What 0.2.0 narrowed
 

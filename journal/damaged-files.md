@@ -52,7 +52,7 @@ Now each case promotes a release on its own network, and requires the whole answ
 That replaces a separate test of four directories. The network has a structured column, so that `personal/v1.units` exists, and another case compares `export --offline`.
 All nine cases passed 8 of 8 runs, four at a time on four cores.
 
-Only `serve` writes `served/v1.replacement`, so it has its own test, which found [a bug](bug-damaged-bounds-admit-old-export.md). Empty marker files have no content to damage.
+Only `serve` writes `served/v1.replacement`, so it has its own test, which found [a bug](bugs/damaged-bounds-admit-old-export.md). Empty marker files have no content to damage.
 
 ## Limits
 

@@ -18,7 +18,7 @@ needs all three of three witnesses, so if one is destroyed, the ledger cannot re
 Only the last was built. Claims move into the ledger when it runs. `invite --recover` uses the same path for a lost
 witness. It is a separate flag, because otherwise every used witness token could be replayed against a coordinator
 that has not yet recovered the ledger.
-The listener [no longer hands over a key](bug-founding-keys-sent.md), and [identifiers have replaced the claims and cutoffs](#identifiers-instead-of-times).
+The listener [no longer hands over a key](bugs/founding-keys-sent.md), and [identifiers have replaced the claims and cutoffs](#identifiers-instead-of-times).
 
 ## Tokens
 

@@ -10,7 +10,7 @@ them, so a delta could be saved after its 409, and then count twice once its cli
 **Decision.** An absent `after_refusal` means 0, so only a request that names the refusal overrides it. The clocks are gone.
 
 **Cost.** A client without the parameter that submits a *refused* delta again, on the same base, gets 428 instead of 201, and must follow `Location`.
-[No rule can serve that client safely](bug-delayed-request-saved-after-refusal.md#why-no-rule-at-the-clinic-closes-the-open-part). Its first requests,
+[No rule can serve that client safely](bugs/delayed-request-saved-after-refusal.md#why-no-rule-at-the-clinic-closes-the-open-part). Its first requests,
 retries after 503, repeats of a saved delta and rebased deltas are answered as before.
 
 **Built and undone: a recorded 409 instead of that 428.** An independent checker's client, which tries another clinic after a 409 and knows no 428, dropped its delta in 414 of

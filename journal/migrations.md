@@ -8,7 +8,7 @@ A migration recognises its own input. A version file for the whole directory was
 need the same recognition.
 
 A directory of 0.1.0 now loses its own unmerged copies when the ledger accepts it. A saved contribution has two other copies. An unconfirmed one had a 503,
-and its client repeats it. [An earlier entry](bug-foreign-legacy-state.md) shows that no check can keep it safely.
+and its client repeats it. [An earlier entry](bugs/foreign-legacy-state.md) shows that no check can keep it safely.
 
 **Kept.**
 

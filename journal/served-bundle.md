@@ -19,7 +19,7 @@ read, so a version of any other expert is served without one. One file, `served/
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Who fits | The trainer, between its jobs. A hung trainer therefore stops new versions, and is reported. | A concurrent copy: a custom trainer's methods run one at a time, and [PyTorch's predictions waited 10 s](bug-new-weights-with-previous-fit.md). |
+| Who fits | The trainer, between its jobs. A hung trainer therefore stops new versions, and is reported. | A concurrent copy: a custom trainer's methods run one at a time, and [PyTorch's predictions waited 10 s](bugs/new-weights-with-previous-fit.md). |
 | What predicts | `copy_trainer()`, or a new trainer that imports the parts. | A new trainer always: PyTorch would create two modules for each fit. |
 | Unavailable notes | Keep the bundle. | The old fit with new weights is the bug. The shared model changed 18 of 300 labels in an earlier test. Fitting on the last notes would keep training on notes that may have been deleted. |
 | `latest` without notes and without a fit of the heads | The shared model. Its answer is right for its versions, and the next bundle improves it. | 503 unless `train = false`, as for a release: a new clinic could not predict before its first export. An adoption is permanent, and a bundle of `latest` is not. |

@@ -54,8 +54,8 @@ Six copies of 276 tests with sockets and timers pass at once on one core.
 ## Injected stalls
 
 Plain repetition rarely shows a race, so a scratch module stalled each node at random for up to 0.04 to 0.25 s, a fifth of the time. It also delayed 15% of
-thread-pool jobs, and the tests polled every 4 ms. That found two bugs in the product, [a deadlock](bug-fork-inherits-openssl-lock.md) and
-[a needless download](bug-released-blob-hides-step.md), and these in tests:
+thread-pool jobs, and the tests polled every 4 ms. That found two bugs in the product, [a deadlock](bugs/fork-inherits-openssl-lock.md) and
+[a needless download](bugs/released-blob-hides-step.md), and these in tests:
 
 | Test | Cause | Fix |
 |---|---|---|

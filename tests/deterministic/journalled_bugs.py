@@ -1,4 +1,4 @@
-"""Fixed bugs, each put back by an edit of one function. `journal/bug-NAME.md` describes most."""
+"""Fixed bugs, each put back by an edit of one function. `journal/bugs/NAME.md` describes most."""
 
 import functools
 import inspect
