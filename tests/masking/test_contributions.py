@@ -75,8 +75,15 @@ def test_any_two_shares_unmask_to_within_half_a_step(kind):
     opened = decode_sum(blob.remove_masks(masked.seeds), 1, plaintext.unit)
     errors = (opened.values * opened.unit - values * UNIT) / plaintext.unit
     assert np.abs(errors).max() <= 0.5 and abs(errors.mean()) < 0.02
-    assert masked.norm == pytest.approx(np.linalg.norm(opened.values * opened.unit))
+    assert masked.norm == pytest.approx(np.linalg.norm([*opened.values * opened.unit, *BUFFERS]))
     np.testing.assert_allclose(opened.buffers, BUFFERS, rtol=1e-6)
+
+
+def test_buffers_keep_their_precision_without_any_coordinate():
+    plaintext = create_plaintext(np.zeros(SHAPE.value_count, np.int16), BUFFERS[:2].repeat([1, 2]), 2.0**-100)
+    masked, blob = mask_plaintext(plaintext)
+    opened = decode_sum(blob.remove_masks(masked.seeds), 1, plaintext.unit)
+    np.testing.assert_allclose(opened.buffers, BUFFERS[:2].repeat([1, 2]), rtol=1e-6)
 
 
 def test_one_share_leaves_uniform_values():
@@ -112,7 +119,7 @@ def test_malformed_blobs_and_foreign_seeds_are_refused():
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_any_two_holders_confirm_an_honest_norm_and_refuse_an_understated_one(kind):
-    plaintext, ratios = create_plaintext(create_values(kind), BUFFERS, UNIT), []
+    plaintext, ratios = create_plaintext(create_values(kind), 0 * BUFFERS, UNIT), []
     for seed in range(20):
         masked, blob = mask_plaintext(plaintext, seed=seed)
         reports = create_reports(blob, "abc")

@@ -50,7 +50,7 @@ class Plaintext(NamedTuple):
 class MaskedContribution(NamedTuple):
     blob: bytes
     seeds: Seeds
-    # Of the coordinates that the masks leave.
+    # Of the coordinates that the masks leave, and the buffers.
     norm: float
 
 
@@ -69,6 +69,8 @@ def create_plaintext(values: NDArray[np.int16], buffers: Vector, unit: float) ->
     shift = (int(np.abs(scaled).max(initial=0)) // (MAX_VALUE + 1)).bit_length()
     scaled <<= FRACTION_BITS - shift
     unit = math.ldexp(unit, shift)
+    if buffers.any() and not values.any():
+        unit = math.ldexp(1.0, math.frexp(float(np.abs(buffers).max()) / MAX_VALUE)[1])
     fixed_point = np.ldexp(buffers.astype(np.float64) / unit, BUFFER_FRACTION_BITS)
     if not (np.abs(fixed_point) < _MAX_BUFFER).all():
         raise ValueError(f"a buffer's change is not finite, or too large for the unit {unit:g}")
@@ -98,7 +100,11 @@ def mask_contribution(
     steps = (masked.values + (masked.values >> FRACTION_BITS & 1) + (half - 1)) >> FRACTION_BITS
     parts += [steps.astype("<u2").tobytes(), (steps >> 16).astype(np.uint8).tobytes()]
     remaining = ((steps << FRACTION_BITS) - masks.values).view(np.int32).astype(np.float64)
-    norm = math.ldexp(math.sqrt(remaining @ remaining), -FRACTION_BITS) * plaintext.unit
+    buffer_norm = math.hypot(*decode_buffers(encode_buffers(plaintext.vector.buffers)))
+    norm = plaintext.unit * math.hypot(
+        math.ldexp(math.sqrt(remaining @ remaining), -FRACTION_BITS),
+        math.ldexp(buffer_norm, -BUFFER_FRACTION_BITS),
+    )
     return MaskedContribution(b"".join([*parts, encode_buffers(masked.buffers)]), seeds, norm)
 
 

@@ -68,9 +68,10 @@ def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, 
     )
     deviation = math.ldexp(math.hypot(*projections.tolist()), _DROPPED_BITS - FRACTION_BITS)
     estimate = unit * (deviation / math.sqrt(_PROJECTION_COUNT) / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR)
-    if math.frexp(unit)[0] != 0.5 or not 0 <= declared_norm <= 2 * MAX_NORM * unit:
-        raise RefusalError("invalid_delta", f"the norm {declared_norm:g} does not fit the unit {unit:g}")
-    if estimate > _MAX_RATIO * declared_norm:
+    if math.frexp(unit)[0] != 0.5:
+        raise RefusalError("invalid_delta", f"the unit {unit:g} is not a power of two")
+    # Projections wrap around, so an estimate far above MAX_NORM steps says nothing about the norm.
+    if estimate > _MAX_RATIO * min(declared_norm, MAX_NORM * unit):
         message = f"the holders measure a norm of about {estimate:.2g}, but {declared_norm:.2g} is declared"
         raise RefusalError("invalid_delta", message)
     return max(declared_norm, estimate / _USUAL_RATIO)
