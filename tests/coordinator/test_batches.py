@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -23,7 +24,8 @@ from tests.ledger.builders import create_digest, create_genesis
 
 class MaskedNetwork(Driver):
     def __init__(self, clinic_count=6, config=None, domains=()):
-        self.genesis, self.records, self.messages = create_genesis(masking=True), [], []
+        self.genesis = msgspec.structs.replace(create_genesis(masking=True), encoding="coordinates")
+        self.records, self.messages = [], []
         self.config, self.now = config or RoundConfig(interval_s=0), 0.0
         self.verifications, self.stalled_holders = [], set()
         self.names = [f"c{index}" for index in range(clinic_count)]
