@@ -153,6 +153,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     disk_limit_mb: Positive | None = None
     # Clinics that can fail together, such as those of one region, name the same one.
     domain: DomainName | None = None
+    # A storage peer holds, sums and relays, but neither trains nor predicts.
+    role: Role = "clinic"
     # Present if this node is also a ledger witness.
     witness: Credentials | None = None
 
@@ -180,6 +182,12 @@ def parse_domain(text: str) -> str:
     if not 0 < len(domain := text.strip().casefold()) <= MAX_DOMAIN_LENGTH:
         raise InputError(f"the domain is {text[:80]!r}; expected 1 to {MAX_DOMAIN_LENGTH} characters")
     return domain
+
+
+def parse_role(text: str) -> Role:
+    if (role := text.strip().casefold()) not in ("", "clinic", "storage"):
+        raise InputError(f"the role is {text[:40]!r}; expected clinic or storage")
+    return "storage" if role == "storage" else "clinic"
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -32,6 +32,7 @@ from peermoe.data.schema import bind_columns
 from peermoe.enrolment import authority, client
 from peermoe.enrolment.invitation import format_time
 from peermoe.enrolment.messages import NetworkDescription, ProbeReply, ProbeRequest
+from peermoe.enrolment.storage_address import check_storage_peer
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.tls import create_tls_context, load_certificate_chain
 from peermoe.ledger.records import load_genesis
@@ -123,6 +124,7 @@ def _check_state_directory(config: NodeConfig) -> str:
 
 
 def _check_model(config: ClinicConfig) -> str:
+    check_storage_peer(config)
     spec = load_clinic_model(load_genesis(config.genesis_file).model, config).spec
     return f"{spec.name}, {spec.expert_count} experts"
 
@@ -176,7 +178,7 @@ def _check_status(config: ClinicConfig | CoordinatorConfig) -> str:
                     "predictions get 503 approval_lost, because the promoted release's personal parts are "
                     "lost; restore the directory `releases`, or see `peermoe status` on the coordinator"
                 ) from error
-    return f"running, round {status['round']}"
+    return f"running, round {status['round']}" if "round" in status else "running"
 
 
 def _check_domains(config: CoordinatorConfig) -> str:

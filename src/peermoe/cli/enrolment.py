@@ -23,6 +23,7 @@ from peermoe.config import (
     format_address,
     load_config,
     parse_domain,
+    parse_role,
     split_address,
 )
 from peermoe.data.proposal import declare_columns
@@ -382,6 +383,9 @@ def join_as_clinic(
     cap_bandwidth: Annotated[bool, typer.Option("--cap-bandwidth", help="Never exceed those rates.")] = False,
     disk_limit_mb: options.DiskLimitOption = None,
     domain: Annotated[str | None, typer.Option(help="Its failure domain, such as a region.")] = None,
+    role: Annotated[
+        str, typer.Option(metavar="clinic|storage", help="A storage peer needs no notes and no model code.")
+    ] = "clinic",
     api_port: PortOption = 7411,
     model: Annotated[str | None, typer.Option(help="The local factory of a custom model.")] = None,
     encoder: options.EncoderOption = None,
@@ -415,6 +419,7 @@ def join_as_clinic(
         advertised_address=address,
         disk_limit_mb=disk_limit_mb,
         domain=None if domain is None else parse_domain(domain),
+        role=parse_role(role),
         initial_model_file=from_export.absolute() if from_export else None,
         model=model and resolve_factory(model, Path.cwd()),
         encoder_directory=encoder and encoder.absolute(),

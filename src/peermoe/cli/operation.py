@@ -66,7 +66,8 @@ def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
         f"({', '.join(status.connected_witnesses)})"
         + (f"; still copying the ledger: {catching_up}" if catching_up else ""),
         f"Clinics: {status.live_clinic_count} of {status.clinic_count} live, "
-        f"{status.live_inbound_count} inbound",
+        f"{status.live_inbound_count} inbound"
+        + (f"; {status.storage_peer_count} are storage peers" if status.storage_peer_count else ""),
         f"Contributions: {status.saved_contribution_count} of {status.expected_contribution_count} saved in "
         f"this round, {status.unmerged_contribution_count} unmerged",
         describe_masking(status.is_masked, status.encoding),

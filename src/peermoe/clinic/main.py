@@ -19,9 +19,11 @@ from peermoe.clinic.state_owner import (
     record_state_owner,
     verify_state_owner,
 )
+from peermoe.clinic.storage_api import StorageApi
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
 from peermoe.enrolment.former_witness import record_revocation, remove_revoked_witness
+from peermoe.enrolment.storage_address import check_storage_peer
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import load_genesis
@@ -50,6 +52,7 @@ def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, is_foreign: bool) -
 def run_clinic(config_path: Path, api_port: int | None = None) -> None:
     """Run until SIGTERM or SIGINT. Raises InputError."""
     config = remove_revoked_witness(load_config(config_path, ClinicConfig))
+    check_storage_peer(config)
     if api_port:
         api = msgspec.structs.replace(config.api, port=api_port, tls=None)
         config = msgspec.structs.replace(config, api=api)
@@ -59,7 +62,8 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
     genesis = load_genesis(config.genesis_file)
     owner = create_owner(genesis, HOST_ENVIRONMENT.network.load_identity(config.credentials).name)
     has_owner = verify_state_owner(config.state_directory, owner)
-    child, storage = fork_prediction_process(config, genesis)
+    is_storage = config.role == "storage"
+    child, storage = (None, None) if is_storage else fork_prediction_process(config, genesis)
 
     async def start_node(tasks: TaskOwner) -> None:
         if child and is_small_builtin_model(config, genesis.model):
@@ -82,6 +86,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             record_state_owner(config.state_directory, owner)
         if config.witness:
             tasks.start_service(record_revocation(config.witness, lambda: node.endpoint.revoked_keys))
-        await ClinicApi(node, child).server.start_serving(tasks, has_own_thread=True)
+        api = StorageApi(node) if is_storage else ClinicApi(node, child)
+        await api.server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

@@ -339,6 +339,7 @@ class ClinicNode:
                 redial_s=context.link.estimate_redial_s(),
                 legacy_versions=legacy_versions if self.adopt_state else None,
                 domain=config.domain,
+                role=config.role,
                 witness=self._health.health.witness,
                 has_training_notes=config.train and bool(self._health.health.note_count),
                 evidence=self._create_evidence(omits_known=True),

@@ -21,7 +21,7 @@ CountsT = TypeVar("CountsT", OutcomeCounts, PairedCounts)
 async def evaluate_fleet(
     view: CoreView, connections: Mapping[str, Connection], request: EvaluateRelease, timeout_s: float
 ) -> FleetEvaluation:
-    names = view.state.keys.get("clinic", ())
+    names = view.state.list_enrolled_clinics()
     counts, absences = await _collect_counts(names, connections, request, OutcomeCounts, timeout_s)
     return FleetEvaluation(
         release=request.release,

@@ -126,6 +126,7 @@ class Monitor:
             clinic_count=len(state.keys.get("clinic", ())),
             live_clinic_count=live_count,
             live_inbound_count=live_inbound_count,
+            storage_peer_count=len(state.domains.storage_peers),
             connected_witnesses=sorted(
                 service.ledger.connections.keys() & set(state.membership.names) - set(catching_up) - absent
             ),

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from peermoe.config import MAX_DOMAIN_LENGTH
+from peermoe.config import MAX_DOMAIN_LENGTH, Role, parse_role
 from peermoe.data.table import iterate_rows, parse_table
 from peermoe.errors import InputError
 from peermoe.text_files import read_text
@@ -18,7 +18,7 @@ from peermoe.text_files import read_text
 T = TypeVar("T")
 
 LINK_COLUMNS = ("clinic", "uplink_mbps", "downlink_mbps", "inbound")
-_DOMAIN_COLUMN = "domain"
+_OPTIONAL_COLUMNS = ("domain", "role")
 # The inbound clinics that a network needs to make progress through one failure.
 FAULT_TOLERANT_INBOUND_COUNT = 5
 
@@ -43,6 +43,7 @@ class Link:
     inbound: bool
     # The clinic's failure domain, in lower case.
     domain: str | None = None
+    role: Role = "clinic"
 
 
 # The percentage of clinics on each link, fastest first.
@@ -94,9 +95,9 @@ def _parse_rate(location: str, column: str, value: str) -> float:
     return rate
 
 
-def _has_domain_column(path: Path, content: str) -> bool:
+def _has_column(path: Path, content: str, column: str) -> bool:
     try:
-        return any(True for _ in parse_table(path, content, (*LINK_COLUMNS, _DOMAIN_COLUMN)))
+        return any(True for _ in parse_table(path, content, (*LINK_COLUMNS, column)))
     except InputError:
         return False
 
@@ -104,9 +105,11 @@ def _has_domain_column(path: Path, content: str) -> bool:
 def read_links(path: Path) -> dict[str, Link]:
     links: dict[str, Link] = {}
     content = read_text(path, "utf-8")
-    columns = (*LINK_COLUMNS, _DOMAIN_COLUMN) if _has_domain_column(path, content) else LINK_COLUMNS
-    for row_number, (clinic, uplink, downlink, inbound, *optional) in iterate_rows(path, content, columns):
-        domain = "".join(optional).casefold()
+    optional = [column for column in _OPTIONAL_COLUMNS if _has_column(path, content, column)]
+    for row_number, values in iterate_rows(path, content, (*LINK_COLUMNS, *optional)):
+        clinic, uplink, downlink, inbound, *others = values
+        cells = dict(zip(optional, others, strict=True))
+        domain = cells.get("domain", "").casefold()
         location = f"{path}, row {row_number}"
         if not clinic or clinic in links:
             raise InputError(f"{location}: the clinic name {clinic[:80]!r} is empty or listed twice")
@@ -114,11 +117,20 @@ def read_links(path: Path) -> dict[str, Link]:
             raise InputError(f"{location}: inbound is {inbound[:40]!r}; expected true or false")
         if len(domain) > MAX_DOMAIN_LENGTH:
             raise InputError(f"{location}: the domain has over {MAX_DOMAIN_LENGTH} characters")
+        try:
+            role = parse_role(cells.get("role", ""))
+        except InputError as error:
+            raise InputError(f"{location}: {error}") from error
+        if role == "storage" and not _BOOLEANS[inbound.lower()]:
+            raise InputError(
+                f"{location}: inbound is {inbound!r}, but a storage peer must accept connections"
+            )
         links[clinic] = Link(
             _parse_rate(location, "uplink_mbps", uplink),
             _parse_rate(location, "downlink_mbps", downlink),
             _BOOLEANS[inbound.lower()],
             domain or None,
+            role,
         )
     return links
 
@@ -132,10 +144,12 @@ def write_links(links: Mapping[str, Link], path: Path) -> None:
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
         has_domains = any(link.domain for link in links.values())
-        writer.writerow([*LINK_COLUMNS, *[_DOMAIN_COLUMN] * has_domains])
+        has_roles = any(link.role != "clinic" for link in links.values())
+        writer.writerow([*LINK_COLUMNS, *["domain"] * has_domains, *["role"] * has_roles])
         for clinic, link in links.items():
             inbound = str(link.inbound).lower()
             writer.writerow(
                 [clinic, _format_rate(link.uplink_mbps), _format_rate(link.downlink_mbps), inbound]
                 + [link.domain or ""] * has_domains
+                + [link.role] * has_roles
             )

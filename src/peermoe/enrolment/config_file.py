@@ -30,6 +30,7 @@ _COMMENTS: Final = {
     "upload_slots": "The most peers that are sent large blobs at a time.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
     "domain": "Clinics that can fail together name the same one. Replicas are then kept in two domains.",
+    "role": 'With "storage", the node holds, sums and relays, but has neither notes nor a model.',
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
     "witness": "This node also keeps a copy of the ledger, under these credentials.",
     "api": "Plain HTTP on 127.0.0.1. Requests need 'Authorization: Bearer <content of token_file>'.\n"

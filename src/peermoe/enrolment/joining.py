@@ -8,7 +8,7 @@ from typing import Final
 
 import msgspec
 
-from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, load_config
+from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, Role, load_config
 from peermoe.data.exports import check_exports
 from peermoe.data.proposal import describe_unit_conflicts
 from peermoe.data.schema import bind_columns, expand_explicit_columns
@@ -21,6 +21,7 @@ from peermoe.enrolment.genesis import write_genesis
 from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate, NetworkDescription
 from peermoe.enrolment.restoration import check_initial_model
+from peermoe.enrolment.storage_address import check_storage_peer
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.witness import create_founding_witness, mark_key_change
 from peermoe.model.protocol import ModelSpec
@@ -45,6 +46,7 @@ class SiteOptions:
     advertised_address: str | None = None
     disk_limit_mb: float | None = None
     domain: str | None = None
+    role: Role = "clinic"
     model: str | None = None
     encoder_directory: Path | None = None
     labels: Sequence[str] | None = None
@@ -82,12 +84,14 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
         encoder_directory=site.encoder_directory,
         disk_limit_mb=site.disk_limit_mb,
         domain=site.domain,
+        role=site.role,
         initial_model_file=site.initial_model_file,
     )
 
 
 def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> None:
     check_config(config)
+    check_storage_peer(config)
     if site.labels is not None and tuple(site.labels) != spec.labels:
         raise InputError(f"the labels are {list(site.labels)}, but this network's are {list(spec.labels)}")
     if site.model in PACKAGED_MODELS and site.model != spec.name:

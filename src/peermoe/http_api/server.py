@@ -54,6 +54,7 @@ STATUS_BY_CODE = {
     "name_in_use": 409,
     "majority_required": 409,
     "not_promoted": 409,
+    "storage_peer": 409,
     "approved_only": 409,
     "release_promoted": 409,
     "release_worse": 409,

@@ -174,6 +174,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
         """Return the members that are no storage peers."""
         return self.joined_sequences.keys() - self.domains.storage_peers
 
+    def list_enrolled_clinics(self) -> set[str]:
+        """Like `list_clinics`, but with those that have never connected."""
+        return self.keys.get("clinic", {}).keys() - self.domains.storage_peers
+
     def has_had_host(self, witness: str) -> bool:
         """A key in the genesis record shows no host until it is revoked. A later witness is no founder."""
         if (genesis_key := self.genesis.witnesses.get(witness)) is None:
@@ -256,7 +260,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.genesis.model.seeded or all(self.get_head(lineage).holders for lineage in self.lineages)
 
     def is_promoted(self, release: str) -> bool:
-        return self.promotions.is_promoted(release, self.keys.get("clinic", ()))
+        return self.promotions.is_promoted(release, self.list_enrolled_clinics())
 
     def list_lineages(self, expert: int) -> list[int]:
         return [lineage for lineage, chain in self.lineages.items() if chain.expert == expert]

@@ -22,6 +22,7 @@ from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.probe import measure_fingerprint
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
+from peermoe.model.storage_model import StorageModel
 from peermoe.text import Vocabulary, read_vocabulary
 from peermoe.text.vocabulary import WORD_PATTERN, find_word_kind, fold_word
 
@@ -112,6 +113,9 @@ def load_model(
 
 
 def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
+    # Only its factory computes version 0 of a seeded custom model. A PyTorch model is not seeded.
+    if config.role == "storage" and (spec.name in PACKAGED_MODELS or not spec.seeded):
+        return StorageModel(spec)
     network = spec.vocabulary or Vocabulary()
     vocabulary = add_column_names(spec, config.notes.text_columns[1:]).vocabulary or network
     if config.vocabulary is not None:

@@ -85,6 +85,8 @@ class Status(msgspec.Struct, kw_only=True):
     clinic_count: int
     live_clinic_count: int
     live_inbound_count: int
+    # Those of `clinic_count` that neither train nor add to the allowance.
+    storage_peer_count: int = 0
     # Only those that answer, vote and have the whole history. The others that answer are catching up.
     connected_witnesses: list[str]
     catching_up_witnesses: list[str] = []
@@ -127,6 +129,8 @@ class ClinicView(msgspec.Struct, kw_only=True):
     inbound: bool
     # Its declared failure domain, in lower case.
     domain: str | None = None
+    # "clinic" or "storage"
+    role: str = "clinic"
     uplink_mbps: float | None
     downlink_mbps: float | None
     held_blob_count: int

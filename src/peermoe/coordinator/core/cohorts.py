@@ -36,7 +36,7 @@ def find_largest_lineages(context: Context) -> tuple[list[int], bool]:
     """Return each expert's lineage with the most users, and False if unreported usage could change that."""
     state, user_counts, unknown_counts = context.state, Counter[int](), Counter[int]()
     experts = [expert for expert in state.versions if len(state.list_lineages(expert)) > 1]
-    for name in state.keys.get("clinic", {}).keys() & state.joined_sequences.keys():
+    for name in state.list_clinics():
         member = context.fleet.members.get(name)
         followed = {*state.followed.get(name, ()), *(member.followed if member else ())}
         for expert, lineage in zip(experts, state.iterate_lineages(name, experts), strict=True):

@@ -24,6 +24,7 @@ class Member:
     downlink_mbps: float = 0.0
     has_initial_weights: bool = False
     unmasking_key: bytes = b""
+    is_storage: bool = False
     is_connected: bool = False
     # Connected, and its lease has not expired.
     is_live: bool = False
@@ -100,7 +101,7 @@ class Fleet:
         member.uplink_mbps, member.downlink_mbps = hello.uplink_mbps, hello.downlink_mbps
         member.has_initial_weights = hello.has_initial_weights
         member.unmasking_key = hello.unmasking_key or b""
-        member.is_connected = True
+        member.is_connected, member.is_storage = True, hello.role == "storage"
         self.unreachable_peers.pop(name, None)
         if hello.joined_sequence is None:
             member.served_versions.clear()
@@ -168,7 +169,8 @@ class Fleet:
         return [member.peer for member in members if member and member.peer]
 
     def list_live_members(self) -> list[Member]:
-        return [member for member in self.members.values() if member.is_live]
+        """Without the storage peers, which neither train nor serve."""
+        return [member for member in self.members.values() if member.is_live and not member.is_storage]
 
     def record_problem(self, member: Member, round_number: int, code: str, message: str) -> None:
         # The limit keeps a faulty clinic from growing the table with invented codes.

@@ -18,6 +18,8 @@ _HOLDER_TYPES = (
     control.Discard,
     control.KeysRevoked,
 )
+# A storage peer takes no part in rounds, and follows no model.
+_MODEL_TYPES = (control.Heads, control.RoundOpen, control.RoundClosing, control.Prefetch, control.Approval)
 
 
 class Output(NamedTuple):
@@ -68,6 +70,9 @@ class Outbox:
         for clinic in filter(self._messages.__contains__, self.state.excluded_clinics):
             if messages := [item for item in self._messages.pop(clinic) if type(item) in _HOLDER_TYPES]:
                 self._messages[clinic] = messages
+        for peer in filter(self._messages.__contains__, sorted(self.state.domains.storage_peers)):
+            if messages := [item for item in self._messages.pop(peer) if type(item) not in _MODEL_TYPES]:
+                self._messages[peer] = messages
         output = Output(self._records, self._needs_commit, self._messages)
         self._records, self._needs_commit, self._messages = [], False, defaultdict(list)
         return output

@@ -13,7 +13,9 @@ from peermoe.protocol.control import AdoptPromotion, Approval, ReleaseBlob, Rele
 
 def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
     promotion = state.promotions.get_promotion(clinic)
-    return Approval(promotion, state.promotions.adoptions.get(clinic)) if promotion else None
+    if promotion is None or clinic in state.domains.storage_peers:
+        return None
+    return Approval(promotion, state.promotions.adoptions.get(clinic))
 
 
 def promote_release(
@@ -29,7 +31,7 @@ def promote_release(
     lower version. A revoked clinic is one of them, because its adoption binds its replacement.
     """
     get_release(context.state, name)
-    index, enrolled = context.state.promotions, set(context.state.keys.get("clinic", ()))
+    index, enrolled = context.state.promotions, context.state.list_enrolled_clinics()
     if unknown := sorted(set(clinics) - enrolled - index.by_clinic.keys()):
         raise RefusalError("unknown_node", f"no clinic is named {unknown[0][:64]!r}")
     if name in lost_releases and not all(

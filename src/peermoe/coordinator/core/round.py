@@ -90,9 +90,9 @@ class Round:
         self._state = context.state
         self._fleet = context.fleet
         self._merges = merges
-        self._awaiting_intent = set(self._fleet.members)
+        self._awaiting_intent = self._fleet.members.keys() - self._state.domains.storage_peers
         # Clinics that have sent no Intent, or only one after a failure to select experts.
-        self._unselected = set(self._state.joined_sequences)
+        self._unselected = self._state.list_clinics()
         self._late = {
             member.name
             for member in self._fleet.members.values()

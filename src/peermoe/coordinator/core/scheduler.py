@@ -341,8 +341,9 @@ class Scheduler:
                 f"{inbound_count} of the {MIN_INBOUND_CLINICS} inbound clinics needed to start are connected"
             )
         is_expired = fleet.now - fleet.started_at >= self._config.start_timeout_s
-        if not self._is_same_run() and len(connected) < self._config.minimum_clinics and not is_expired:
-            return f"{len(connected)} of {self._config.minimum_clinics} clinics are connected"
+        clinic_count = sum(not member.is_storage for member in connected)
+        if not self._is_same_run() and clinic_count < self._config.minimum_clinics and not is_expired:
+            return f"{clinic_count} of {self._config.minimum_clinics} clinics are connected"
         if not self._state.are_heads_available():
             return (
                 "the initial weights are not on two holders yet; a clinic that has them, "
@@ -432,6 +433,7 @@ class Scheduler:
         idle_s = current.opened_at + period_s - self._fleet.now
         refreshes_all = self._is_last_round() or idle_s > 0 or not self._has_trainers(current)
         connected = {name for name, member in self._fleet.members.items() if member.is_connected}
+        connected -= self._state.domains.storage_peers
         for clinic in sorted(connected):
             self._context.heads.send_pending(clinic)
             request = requests.get(clinic, MatchRequest())

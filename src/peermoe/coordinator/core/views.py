@@ -90,7 +90,10 @@ class CoreView:
     @property
     def clinic_count(self) -> int:
         """Those that count for the byte allowance."""
-        return max(len(self.state.joined_sequences), self._config.minimum_clinics)
+        return max(
+            len(self.state.joined_sequences) - len(self.state.domains.storage_peers),
+            self._config.minimum_clinics,
+        )
 
     @property
     def allowance_bytes(self) -> int:
@@ -158,7 +161,7 @@ class CoreView:
         """Return the live clinics, those likeliest to have the shared head first."""
         holders = self.state.get_head(SHARED).holders
         live = sorted(
-            self._fleet.list_live_members(),
+            (member for member in self._fleet.members.values() if member.is_live),
             key=lambda item: (item.name not in holders, not item.has_initial_weights),
         )
         return [member.name for member in live]
@@ -288,7 +291,8 @@ class CoreView:
             state = "unresponsive" if not member.is_live else "leaving" if member.is_leaving else "live"
         problem_round, problem = member.last_problem if member and member.last_problem else (None, None)
         round_number = self.state.round_number
-        lag = round_number - member.current_round if member and member.is_live else 0
+        is_storage = name in self.state.domains.storage_peers
+        lag = round_number - member.current_round if member and member.is_live and not is_storage else 0
         if lag > MAX_STALENESS and (problem_round or 0) < round_number - 1:
             problem_round, problem = (
                 round_number,
@@ -296,7 +300,7 @@ class CoreView:
             )
         health = member.health if member else None
         promoted, adoption = (
-            self.state.promotions.get_promotion(name),
+            None if is_storage else self.state.promotions.get_promotion(name),
             self.state.promotions.adoptions.get(name),
         )
         served = adoption.promotion if adoption else None
@@ -317,6 +321,7 @@ class CoreView:
             absent_s=None if self._fleet.is_live(name) else round(self._fleet.get_absence_s(name), 1),
             inbound=bool(member and member.peer),
             domain=self._fleet.domains.declared.get(name),
+            role="storage" if is_storage else "clinic",
             uplink_mbps=member.uplink_mbps if member else None,
             downlink_mbps=member.downlink_mbps if member else None,
             held_blob_count=len(self._context.holdings.pins_by_clinic.get(name, ())),

@@ -87,7 +87,10 @@ class Dashboard:
         )
         for clinic in fleet.clinics:
             self._extend_absence(clinic)
-        fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(reports)
+        clinic_reports = {
+            item.name: reports.get(item.name) for item in fleet.clinics if item.role == "clinic"
+        }
+        fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(clinic_reports)
         fleet.warnings += fleet.domain_warnings
 
     def _extend_absence(self, clinic: ClinicView) -> None:

@@ -23,15 +23,20 @@ class NeuralModel:
     reads_records = True
 
     def __init__(
-        self, spec: ModelSpec, encoder_directory: Path | None = None, cache_directory: Path | None = None
+        self,
+        spec: ModelSpec,
+        encoder_directory: Path | None = None,
+        cache_directory: Path | None = None,
+        has_encoder: bool = True,
     ) -> None:
         """`encoder_directory` replaces the source in `spec`. Raises InputError if its digest differs."""
         self.spec = spec
         options = read_options(spec)
         source = str(encoder_directory.absolute()) if encoder_directory else options.encoder
-        files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
-        self._digest = files.check_digest(options.encoder_digest)
-        self._encoder = Encoder(files)
+        if has_encoder:
+            files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
+            self._digest = files.check_digest(options.encoder_digest)
+            self._encoder = Encoder(files)
         self._cache_directory = cache_directory
         self._has_shared_codes = options.shared_initial_codes
         self._dimension = spec.expert_shapes["hidden"][1]

@@ -83,12 +83,15 @@ def create_spec(
 class TransformerModel:
     reads_records = True
 
-    def __init__(self, spec: ModelSpec, encoder_directory: Path | None = None) -> None:
+    def __init__(
+        self, spec: ModelSpec, encoder_directory: Path | None = None, has_encoder: bool = True
+    ) -> None:
         """`encoder_directory` replaces the source in `spec`. Raises InputError if its digest differs."""
         self.spec = spec
         options = read_options(spec)
         source = str(encoder_directory.absolute()) if encoder_directory else options.encoder
-        self._files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
+        if has_encoder:
+            self._files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
 
     @cached_property
     def _composer(self) -> "WeightComposer":

@@ -17,6 +17,7 @@ class Node(msgspec.Struct):
     name: str
     api_url: str
     address: str = ""
+    role: str = "clinic"
     token: str | None = None  # overrides the cluster's token
 
 

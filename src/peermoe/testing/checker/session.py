@@ -197,7 +197,8 @@ async def record_history(cluster: Cluster, path: Path, options: RecordingOptions
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=1)
         async with aiohttp.ClientSession(connector=connector) as session:
             recorder = Recorder(cluster, ApiClient(session, cluster.token), file)
-            recorder.write_event(Header(FORMAT_VERSION, len(cluster.clinics), options.seed))
+            clinic_count = sum(node.role != "storage" for node in cluster.clinics)
+            recorder.write_event(Header(FORMAT_VERSION, clinic_count, options.seed))
             await run_workload(
                 recorder,
                 options,

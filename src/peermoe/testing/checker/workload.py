@@ -30,7 +30,7 @@ class Workload:
         self.recorder = recorder
         self.ledger = recorder.ledger
         self.random = random.Random(seed)
-        self.clinics = list(recorder.clinics)
+        self.clinics = [name for name, node in recorder.clinics.items() if node.role != "storage"]
         self.experts = [expert for expert in self.ledger.versions if expert >= 0]
         # The busiest experts have the deepest reduction trees and are the likeliest to split.
         save_counts = Counter(expert for _, expert, _ in self.ledger.identities)

@@ -53,8 +53,8 @@ def create_workload(options: ClusterOptions, genesis: NetworkCreated) -> Workloa
 def create_report(options: ClusterOptions, genesis: NetworkCreated) -> Report:
     layout = ModelLayout(genesis.model)
     return Report(
-        full_model_exchange_bytes=2 * len(options.clinics) * layout.model_bytes,
-        clinic_count=len(options.clinics),
+        full_model_exchange_bytes=2 * options.clinic_count * layout.model_bytes,
+        clinic_count=options.clinic_count,
         encoding=genesis.encoding,
         links=options.link_mode,
         round_results=[] if options.report_details else msgspec.UNSET,

@@ -25,6 +25,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     # The name of the witness that this clinic hosts.
     witness: str | None = None
     domain: str | None = None
+    # "clinic", "storage" or "coordinator". Storage peers are listed among the clinics.
+    role: str = "clinic"
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """What the launcher is asked to run."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import cycle
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ from peermoe.testing.cluster.schedule import Fault
 
 # Without links.csv all clinics are equal, so the rates only have to be plausible.
 _DEFAULT_LINK = Link(100, 100, inbound=True)
+_MIN_CLINIC_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,11 @@ class ClusterOptions:
     pin_clinics: bool = False
 
     @property
+    def clinic_count(self) -> int:
+        """Without the storage peers."""
+        return sum(clinic.link.role == "clinic" for clinic in self.clinics)
+
+    @property
     def link_mode(self) -> LinkMode:
         return "emulated" if self.emulate_links else "unshaped"
 
@@ -93,7 +99,8 @@ class ClusterOptions:
         return not self.machines or self.machines.get_host(name) == self.machines.local_host
 
     def scale_link(self, link: Link) -> Link:
-        return Link(link.uplink_mbps * self.link_scale, link.downlink_mbps * self.link_scale, link.inbound)
+        scale = self.link_scale
+        return replace(link, uplink_mbps=link.uplink_mbps * scale, downlink_mbps=link.downlink_mbps * scale)
 
 
 def list_clinics(data_directory: Path, *, require_links: bool) -> list[ClinicInput]:
@@ -114,7 +121,10 @@ def list_clinics(data_directory: Path, *, require_links: bool) -> list[ClinicInp
         raise InputError(
             f"{links_file} has no row for the clinic {missing_names[0]!r} ({len(missing_names)} are missing)"
         )
-    return [ClinicInput(path.name, links[path.name], path) for path in directories]
+    # A storage peer has a row, but needs no directory.
+    storage_peers = [ClinicInput(name, link) for name, link in links.items() if link.role == "storage"]
+    clinics = [ClinicInput(path.name, links[path.name], path) for path in directories]
+    return [clinic for clinic in clinics if clinic.link.role == "clinic"] + storage_peers
 
 
 def check_clinics(options: ClusterOptions, spec: ModelSpec) -> None:
@@ -124,6 +134,11 @@ def check_clinics(options: ClusterOptions, spec: ModelSpec) -> None:
             f"{inbound_count} of the {len(options.clinics)} clinics are inbound; a network needs "
             f"{MIN_INBOUND_CLINICS} inbound clinics to start, and {FAULT_TOLERANT_INBOUND_COUNT} to make "
             "progress through a failure"
+        )
+    if options.clinic_count < _MIN_CLINIC_COUNT:
+        raise InputError(
+            f"there are {options.clinic_count} clinics besides the storage peers; a network needs "
+            f"{_MIN_CLINIC_COUNT}"
         )
     note_format = bind_columns(options.note_format, spec.get_columns())
     for clinic in options.clinics:

@@ -94,6 +94,7 @@ class _NodeWriter:
             vocabulary=self._vocabulary,
             disk_limit_mb=self._options.disk_limit_mb,
             domain=clinic.link.domain,
+            role=clinic.link.role,
             witness=self._files.get_credentials(witness) if witness else None,
         )
         return self._write_node(clinic.name, CLINIC_ROLE, config)
@@ -158,6 +159,7 @@ class _NodeWriter:
             inbound=config.listen_address is not None,
             witness=self._stored.witness_hosts.get(name),
             domain=self._domains.get(name),
+            role=config.role if isinstance(config, ClinicConfig) else COORDINATOR_ROLE,
         )
 
 
@@ -208,10 +210,10 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
     stored = stored or network.create_network(files, settings, options)
     genesis = load_genesis(files.genesis_file)
     rounds = msgspec.structs.replace(
-        options.rounds, run=secrets.token_hex(4), minimum_clinics=len(options.clinics)
+        options.rounds, run=secrets.token_hex(4), minimum_clinics=options.clinic_count
     )
     if is_new_network:
-        check_model_size(genesis, len(options.clinics), rounds, compute_update_layout(genesis.model))
+        check_model_size(genesis, options.clinic_count, rounds, compute_update_layout(genesis.model))
     stored.settings = settings
     stored.address_blocks = addresses.reserve_blocks(
         len(options.clinics) + 1 + options.standby_count, stored.address_blocks, resources

@@ -145,15 +145,16 @@ def _compute_round_bound(result: RoundResult, workload: Workload) -> float | Non
 def compute_round_report(
     result: RoundResult, workload: Workload, faults: Iterable[FaultEvent]
 ) -> RoundReport:
-    faulted_names = find_faulted_nodes(faults, result) & workload.links.keys()
+    clinic_names = {name for name, link in workload.links.items() if link.role == "clinic"}
+    faulted_names = find_faulted_nodes(faults, result) & clinic_names
     absent = ClinicResult(contribution_count=workload.default_contribution_count)
     measured = {
         name: clinic
-        for name in workload.links.keys() - faulted_names
+        for name in clinic_names - faulted_names
         if (clinic := result.clinics.get(name, absent)).contribution_count or clinic is absent
     }
     times = [result.duration_s if clinic.done_s is None else clinic.done_s for clinic in measured.values()]
-    lowest_uplink = min(link.uplink_mbps for link in workload.links.values())
+    lowest_uplink = min(workload.links[name].uplink_mbps for name in clinic_names)
     slowest_tier = [
         clinic for name, clinic in measured.items() if workload.links[name].uplink_mbps == lowest_uplink
     ]
