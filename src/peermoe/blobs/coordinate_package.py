@@ -90,8 +90,12 @@ _STEP_DECODER: Final = msgspec.msgpack.Decoder(_Step)
 _INITIAL_PACKAGE: Final = _Package(_State("", 0, _NO_BLOCKS, _NO_BLOCKS), memoryview(b""))
 
 
-class OtherSnapshotError(ValueError):
-    """A step is intact, but does not apply to the package."""
+def keeps_snapshot(step: Buffer) -> bool:
+    """Return whether `step` changes only the coordinates, so that the next step also applies to its parent."""
+    if not _has_header(step, _STEP_MAGIC):
+        return False
+    decoded = decode_message(_STEP_DECODER, memoryview(step)[_HEADER.size :])
+    return not (decoded.folded or decoded.dense.edges)
 
 
 def read_generation(package: Buffer) -> int:
@@ -236,7 +240,7 @@ class CoordinatePackages:
 
     def _apply_step(self, expert: int, parent: _Package, step: _Step) -> _Package:
         if (digest := parent.state.snapshot_digest) != step.parent_snapshot_digest:
-            raise OtherSnapshotError(f"the step needs the snapshot {step.parent_snapshot_digest!r}")
+            raise ValueError(f"the step needs the snapshot {step.parent_snapshot_digest!r}")
         if not (step.folded or step.dense.edges):
             return _Package(msgspec.structs.replace(step.state, snapshot_digest=digest), parent.snapshot)
         snapshot, element_count = _unpack_snapshot(parent), self.codec.layout.element_count

@@ -14,7 +14,7 @@ _CONTEXT: Final = "peermoe basis 1"
 # Elements of a block of rows, whose temporaries stay in the L2 cache.
 _BLOCK_LENGTH: Final = 1 << 16
 # A basis along a longer axis takes too much memory to keep one for each expert.
-_MAX_CACHED_LENGTH: Final = 1 << 14
+_MAX_CACHED_LENGTH: Final = 2048
 
 
 class VersionTensors(dict[str, Matrix]):
@@ -57,10 +57,11 @@ class Basis:
         self.coordinate_shape = (self.shape[0], rank) if axis else (rank, self.shape[1])
         label = f"{seed} {expert} {name}" + (f"\0{generation}" if generation else "")
         keys = np.frombuffer(blake3(label.encode(), derive_key_context=_CONTEXT).digest(8 * length), "<u8")
-        self._order = np.argsort(keys, kind="stable").astype(np.int32)
+        # With the index in its low half, each key is distinct, so every sorting algorithm gives this order.
+        self._order = np.sort(keys >> 32 << 32 | np.arange(length, dtype=np.uint64)).astype(np.int32)
         self.groups = np.empty(length, np.int32)
-        self.groups[self._order] = np.arange(length) % rank
-        self.signs = np.where(keys & 1, 1, -1).astype(np.int8)
+        self.groups[self._order] = np.arange(length, dtype=np.int32) % rank
+        self.signs = (keys & 1).astype(np.int8) * np.int8(2) - np.int8(1)
         self.counts = count_group_sizes(length, rank)
 
     def build_matrix(self) -> Matrix:

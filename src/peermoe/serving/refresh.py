@@ -73,6 +73,8 @@ class RefreshCore:
         self._downlink_bytes_per_s = downlink_bytes_per_s
         self._steps = {expert: deque[Step](maxlen=MAX_STEP_COUNT) for expert in file_sizes}
         self._held_steps: dict[int, list[Step]] = {}
+        # The experts that need every step until they are at their heads, because their snapshots have changed.
+        self._unskippable: set[int] = set()
         self._prefetches: list[events.PrefetchRequested] = []
         self._common_experts = [expert for expert in file_sizes if expert < 0]
         self._round_experts: list[int] = []
@@ -165,7 +167,8 @@ class RefreshCore:
 
     def _plan_from_packages(self, head: Head, packages: list[PackageId]) -> Update:
         steps = [*self._held_steps.get(head.expert, ()), *self._steps[head.expert]]
-        return plan_update(head, steps, packages, self._file_sizes[head.expert])
+        may_skip = head.expert not in self._unskippable
+        return plan_update(head, steps, packages, self._file_sizes[head.expert], may_skip)
 
     def _handle_head(self, head: Head, now: float) -> None:
         expert, known = head.expert, self.heads.get(head.expert)
@@ -195,6 +198,7 @@ class RefreshCore:
         if served and head and (served.version, served.digest) == (head.version, head.digest):
             self.stale.pop(expert, None)
             self.undelivered.discard(expert)
+            self._unskippable.discard(expert)
         else:
             self.stale[expert] = None
 
@@ -314,6 +318,9 @@ class RefreshCore:
         expert = update.head.expert
         del self.active[expert, update.is_prefetch]
         if error and error.code == "step_rejected":
+            if update.skips_steps:
+                self._unskippable.add(expert)
+                return
             yield events.ReportProblem(error.code, str(error))
         if are_steps_unusable := error and update.steps and error.code in ("not_found", "step_rejected"):
             self._steps[expert].clear()

@@ -26,6 +26,11 @@ class Update(NamedTuple):
     def is_urgent(self) -> bool:
         return self.priority == Priority.FOREGROUND
 
+    @property
+    def skips_steps(self) -> bool:
+        """Whether it works only if the skipped steps have left the base's snapshot unchanged."""
+        return bool(self.base and self.steps and self.steps[0].parent_digest != self.base.digest)
+
     def list_blobs(self) -> list[tuple[str, int]]:
         """Return the digest and size of each download."""
         if self.base is None:
@@ -38,12 +43,17 @@ def get_package_id(version: Head | Step) -> PackageId:
 
 
 def plan_update(
-    head: Head, known_steps: Iterable[Step], local: Sequence[PackageId], file_size: int
+    head: Head, known_steps: Sequence[Step], local: Sequence[PackageId], file_size: int, may_skip: bool = True
 ) -> Update:
     """`known_steps` may belong to any lineage. `file_size` is that of the expert's weights file."""
     if (package := get_package_id(head)) in local:
         return Update(head, package, (), 0)
     whole = Update(head, None, (), head.package_size or file_size)
+    for step in known_steps if may_skip and local and head.package_digest else ():
+        # A step has all coordinates since its snapshot, which the local package probably has too.
+        if get_package_id(step) == package and step.size < whole.size:
+            base = next((other for other in local if other.digest == step.parent_digest), local[0])
+            return Update(head, base, (step,), step.size)
     steps, size, digest, version = list[Step](), 0, head.digest, head.version + 1
     for step in sorted(known_steps, key=lambda step: -step.version):
         if step.digest == digest and step.version < version:
@@ -54,8 +64,8 @@ def plan_update(
             if size >= whole.size:
                 return whole
     # A step names only its parent's weights.
-    base = next((package for package in local if package.digest == digest), None)
-    return Update(head, base, tuple(steps), size) if base and steps else whole
+    parent = next((package for package in local if package.digest == digest), None)
+    return Update(head, parent, tuple(steps), size) if parent and steps else whole
 
 
 def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:

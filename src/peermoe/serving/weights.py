@@ -14,7 +14,7 @@ from functools import partial
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
-from peermoe.blobs.coordinate_package import read_generation
+from peermoe.blobs.coordinate_package import keeps_snapshot, read_generation
 from peermoe.blobs.package import PackageCodec, read_weights_digest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import NetworkCreated, format_expert
@@ -36,7 +36,7 @@ _SMALL_MODEL_SHARE, _PACKAGE_SHARE = 0.1, 0.75
 # Besides the served package, one is kept for each of this many lineages: the previous version of the clinic's
 # own, and the heads that it has just left or scored.
 _KEPT_LINEAGE_COUNT = 3
-# A package that stays in memory is written after this many steps, which a restart or a rollback may repeat.
+# A package is written after this many changes of its snapshot, which a restart or a rollback may repeat.
 _WRITE_INTERVAL = 6
 
 
@@ -325,17 +325,17 @@ class WeightStore:
         if entry:
             is_resident = self._is_small(expert) or len(entry.content) <= self._max_resident_bytes
             try:
-                if update and (parent := update.base) and (is_resident or self._keeps_steps):
+                # A step of a dense encoding costs a pass over the weights at every read of the files.
+                has_cheap_steps = is_resident or package.id.digest != package.id.blob_digest
+                if update and (parent := update.base) and (has_cheap_steps or self._keeps_steps):
                     for result, step in zip(map(get_package_id, update.steps), blobs, strict=True):
                         if not files.list_chain(result):
-                            files.write_step(version, result, parent, step)
+                            files.write_step(version, result, _skip_replaced_step(files, parent), step)
                         # No peer asks for steps that are larger than the package together.
                         parent, step_count = result, min(step_count, len(entry.content) // len(step))
-                # A package that is read from its files again and again must need no step appended.
-                is_due = not is_resident or (
-                    bool(blobs) and next(self._write_phases[expert]) % _WRITE_INTERVAL == 0
-                )
-                if not 0 < len(files.list_chain(package.id)) <= (1 if is_due else _WRITE_INTERVAL):
+                is_due = bool(blobs) and next(self._write_phases[expert]) % _WRITE_INTERVAL == 0
+                max_chain_length = 1 if not has_cheap_steps else 2 if is_due else _WRITE_INTERVAL
+                if not 0 < len(files.list_chain(package.id)) <= max_chain_length:
                     files.write_package(version, package.id, entry.content)
             except OSError as error:
                 is_resident, self.unsaved_experts[expert] = True, None
@@ -380,3 +380,12 @@ class WeightStore:
         # The served package may have depended on the same files.
         self.unsaved_experts[expert] = None
         self.on_problem(expert, error)
+
+
+def _skip_replaced_step(files: ExpertFiles, parent: PackageId) -> PackageId:
+    """Return the package before `parent` if the next step replaces all that the step to `parent` changed."""
+    chain = files.list_chain(parent)
+    with contextlib.suppress(ValueError):
+        if len(chain) > 1 and keeps_snapshot(files.read_file(chain[-1])):
+            return chain[-2].package
+    return parent
