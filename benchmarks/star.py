@@ -25,12 +25,12 @@ import uvloop
 from blake3 import blake3
 
 from benchmarks.star_sites import create_parser, create_sites
-from peermoe.blobs.codec import DEFAULT_ENCODING
-from peermoe.blobs.sections import BASE_RANK
+from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.cli.options import parse_size
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model import synthetic
+from peermoe.model.factors import Coordinates
 from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.cluster.report import compute_percentile
 from peermoe.testing.emulator.process import LinkEmulator
@@ -45,9 +45,6 @@ _MERGE_PROCESS_COUNT: Final = 16
 # Contributions are summed in groups of this size, while later ones still arrive.
 _GROUP_SIZE: Final = 64
 _READ_BUFFER_BYTES: Final = 1 << 20
-# A trained hidden layer has a mean rank of 2.6, and the output layer about 1. An update is then 32 KB, as
-# measured. So is a step here, where a real one has 34 KB.
-_TRAINED_RANKS: Final = (2, 3, 3, 2, 3)
 
 
 @dataclass(frozen=True)
@@ -69,12 +66,17 @@ _inherited: tuple[Workload, LinkEmulator]
 def sum_contributions(blobs: Sequence[bytes], cohort_size: int) -> bytes:
     codec = _inherited[0].codec
     codec.add_contributions(total := codec.create_sum(), [(blob, 1 / cohort_size) for blob in blobs])
-    return bytes(codec.encode_sum(total, is_exact=False))
+    return bytes(codec.encode_sum(total))
 
 
-def merge_sums(expert: int, partial_sums: Sequence[bytes]) -> bytes:
+def merge_sums(partial_sums: Sequence[bytes]) -> bytes:
     codec = _inherited[0].codec
-    return bytes(codec.extract_step(codec.create_sum(), partial_sums, bytes([expert])))
+    if not codec.has_coordinates:
+        return bytes(codec.extract_step(codec.create_sum(), partial_sums))
+    total = codec.create_sum()
+    for partial_sum in partial_sums:
+        codec.add_sum(total, partial_sum)
+    return bytes(ENCODINGS["int8"].encode_vector(total.coordinates[0].astype(np.float32)))
 
 
 class Download(NamedTuple):
@@ -92,15 +94,12 @@ def create_workload(settings: ModelSettings, clinics: Sequence[str]) -> Workload
         for name in clinics
     }
 
-    def create_tensor(expert: int, shape: tuple[int, ...]) -> np.ndarray:
-        rank = _TRAINED_RANKS[expert % len(_TRAINED_RANKS)] if min(shape) > BASE_RANK else 1
-        left = generator.standard_normal((shape[0], rank), np.float32)
-        right = generator.standard_normal((rank, int(np.prod(shape[1:]))), np.float32)
-        return (left @ right).reshape(shape) / 1000
-
     def create_contribution(expert: int) -> bytes:
-        delta = {name: create_tensor(expert, shape) for name, shape in spec.expert_shapes.items()}
-        return bytes(codec.encode_delta(delta))
+        delta = {
+            name: Coordinates(generator.standard_normal(shape, np.float32) / 1000)
+            for name, shape in codec.get_layout(expert).shapes.items()
+        }
+        return bytes(codec.encode_delta(delta, expert))
 
     contributions = {expert: create_contribution(expert) for expert in set().union(*clinic_experts.values())}
     return Workload(codec, contributions, clinic_experts)
@@ -133,7 +132,7 @@ async def serve_round(workload: Workload, listener: socket.socket, mergers: Proc
 
     async def merge_expert(expert: int) -> None:
         blobs = await asyncio.gather(*partial_sums[expert])
-        steps[expert].set_result(await loop.run_in_executor(mergers, merge_sums, expert, blobs))
+        steps[expert].set_result(await loop.run_in_executor(mergers, merge_sums, blobs))
 
     async def receive_uploads(reader: asyncio.StreamReader, count: int) -> None:
         for _ in range(count):
@@ -219,7 +218,9 @@ def main() -> None:
     ):
         workload = create_workload(settings, names)
         _inherited = workload, emulator
-        model_bytes = sum(map(len, workload.contributions.values()))
+        model_bytes = sum(
+            len(merge_sums([sum_contributions([blob], 1)])) for blob in workload.contributions.values()
+        )
         bound_s = len(names) * model_bytes / (options.server_mbps * 125_000)
         print(f"{len(workload.contributions)} steps have about {model_bytes / 1e6:.1f} MB")
         print(f"the server's link needs {bound_s:.2f} s without headers to send them to {len(names)} clinics")

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from peermoe.blobs.codec import ENCODINGS, get_encoding
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError
-from tests.blobs.deltas import create_codec, encode_step
+from tests.blobs.deltas import create_codec
 
 SETTINGS = settings(derandomize=True, deadline=None, max_examples=40, database=None)
 # Around the block length and around the length of one pass.
@@ -30,6 +30,11 @@ def create_vector(length, seed, exponent=0):
     generator = np.random.default_rng(seed)
     values = generator.uniform(-1, 1, length) * 10 ** generator.uniform(exponent - 3, exponent, length)
     return (values * (generator.random(length) < 0.9)).astype(np.float32)
+
+
+def encode_step(codec, total, remainder):
+    step = codec.extract_step(total, [remainder] if remainder else [])
+    return step, codec.encode_remainder(total)
 
 
 def compute_error_bound(encoding, vector):
@@ -127,7 +132,7 @@ def test_weights_and_remainder_add_up_to_all_merged_sums(encoding, length, seed,
     expected = np.zeros(length)
     for index in range(merge_count):
         expected += (total := create_vector(length, seed + index))
-        step, remainder = encode_step(codec, replace(codec.create_sum(), dense=total), remainder, 0)
+        step, remainder = encode_step(codec, replace(codec.create_sum(), dense=total), remainder)
         codec.apply_update(weights, step)
     assert (remainder is None) == encoding.is_lossless
     held_back = 0 if remainder is None else encoding.sum_encoding.decode_blob(remainder, length)
@@ -139,7 +144,7 @@ def test_contribution_far_below_one_quantisation_step_reaches_the_weights():
     weights, remainder = np.zeros(2, np.float32), None
     for _ in range(300):
         step, remainder = encode_step(
-            codec, replace(codec.create_sum(), dense=np.array([7, 0.01], np.float32)), remainder, 0
+            codec, replace(codec.create_sum(), dense=np.array([7, 0.01], np.float32)), remainder
         )
         codec.apply_update(weights, step)
     assert weights.tolist() == pytest.approx([2100, 3], abs=0.51)

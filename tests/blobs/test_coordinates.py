@@ -7,35 +7,13 @@ from hypothesis import strategies as st
 
 from peermoe.blobs.coordinates import MAX_INTEGER_NORM, choose_multipliers
 from peermoe.model.factors import Coordinates, Factors
-from peermoe.model.protocol import Rank
-from tests.blobs.deltas import Lineage, create_codec, create_delta, measure_error
+from tests.blobs.deltas import CODEC, SHAPES, Lineage, create_coordinates, create_delta, measure_error
 
-# Both axes, an odd length, more than two dimensions, an omitted tensor, and boundaries inside blocks.
-SHAPES = {
-    "bias": (37,),
-    "input": (97, 1501),
-    "kernel": (96, 8, 10, 10),
-    "omitted": (3, 50),
-    "output": (1501, 77),
-    "variance": (9,),
-}
-RANKS = {"input": Rank(1, 16), "kernel": Rank(1, 8), "omitted": Rank(1, 0), "output": Rank(0, 20)}
-CODEC = create_codec(SHAPES, "coordinates", exact_tensors=("variance",), ranks=(RANKS,))
 LAYOUT = CODEC.get_layout(0)
 
 
-def create_coordinates(seed, scale=0.01):
-    generator = np.random.default_rng(seed)
-    delta = {
-        name: Coordinates((scale * generator.integers(-99, 100, shape) / 99).astype(np.float32))
-        for name, shape in LAYOUT.shapes.items()
-    }
-    return delta | {"variance": generator.integers(-99, 100, 9).astype(np.float32) / 4096}
-
-
 def expand_coordinates(delta, generation=0):
-    omitted = {"omitted": np.zeros(SHAPES["omitted"], np.float32)}
-    return CODEC.layout.flatten_tensors(CODEC.expand_delta(delta, 0, generation) | omitted)
+    return CODEC.layout.flatten_tensors(CODEC.expand_delta(delta, 0, generation))
 
 
 @pytest.mark.parametrize("generation", [0, 3])
@@ -108,7 +86,7 @@ def test_a_sum_is_exact_in_any_grouping_and_equals_the_weighted_sum_of_the_integ
     CODEC.add_integers(expected := CODEC.create_sum(), 0, integers, unit)
     terms = list(zip(map(CODEC.encode_contribution, contributions), applied, strict=True))
     for group_size in (0, 1, 4):
-        total = Lineage(CODEC).sum_terms(terms[::-1], group_size, True)
+        total = Lineage(CODEC).sum_terms(terms[::-1], group_size)
         assert np.array_equal(total.coordinates[0], expected.coordinates[0])
 
 
@@ -161,20 +139,5 @@ def test_a_corrupt_contribution_is_refused_or_can_be_merged(edits):
     except ValueError as error:
         assert "the blob" in str(error)
     else:
-        (lineage := Lineage(CODEC)).merge_blobs([blob], False)
+        (lineage := Lineage(CODEC)).merge_blobs([blob])
         assert np.linalg.norm(lineage.weights.astype(np.float64) - lineage.initial) <= 1.01 * norm + 1e-4
-
-
-@pytest.mark.parametrize("is_seeded", [True, False])
-def test_the_newest_step_applies_to_any_earlier_package(is_seeded):
-    lineage = Lineage(CODEC, is_seeded)
-    packages = [lineage.package]
-    for seed in range(5):
-        merged = lineage.merge_blobs([CODEC.encode_delta(create_coordinates(seed))], False)
-        for package in packages:
-            assert lineage.packages.append_step(0, package, merged.step, merged.digest) == merged.package
-        packages.append(merged.package)
-        assert len(merged.step) < 1.05 * LAYOUT.length + 600
-        assert lineage.measure_lost_share() < 1e-5
-    assert lineage.packages.materialise_weights(0, merged.package) == merged.weights
-    assert (merged.step == merged.package) == is_seeded

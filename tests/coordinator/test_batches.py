@@ -24,7 +24,7 @@ from tests.ledger.builders import create_digest, create_genesis
 
 class MaskedNetwork(Driver):
     def __init__(self, clinic_count=6, config=None, domains=()):
-        self.genesis = msgspec.structs.replace(create_genesis(masking=True), encoding="coordinates")
+        self.genesis = msgspec.structs.replace(create_genesis(masking=True), encoding="lowrank")
         self.records, self.messages = [], []
         self.config, self.now = config or RoundConfig(interval_s=0), 0.0
         self.verifications, self.stalled_holders = [], set()

@@ -10,6 +10,7 @@ from peermoe.coordinator.core.placement import Placement
 from peermoe.coordinator.core.stragglers import update_speeds
 from peermoe.data.links import assign_links
 from peermoe.ledger.state import create_state
+from peermoe.model.protocol import Rank
 from peermoe.protocol.control import Health, Hello
 from tests.ledger.builders import create_genesis
 
@@ -22,7 +23,9 @@ def create_empty_placement(fleet, encoding="int4"):
     """For 64 experts of 20 MB."""
     genesis = create_genesis(expert_count=64)
     spec = replace(
-        genesis.model, expert_shapes={"input": (385, 10816), "output": (10816, 77)}, update_rank=16
+        genesis.model,
+        expert_shapes={"input": (385, 10816), "output": (10816, 77)},
+        ranks=({"input": Rank(1, 192), "output": Rank(0, 192)},),
     )
     return Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, encoding))
 

@@ -24,7 +24,7 @@ def get_pin(saved):
     return Pin(saved.expert, saved.base_version, saved.digest, saved.clinic)
 
 
-def compute_merge_error(codec, blobs, parent_digests, child_digests, terms):
+def compute_merge_error(codec, expert, blobs, parent_digests, child_digests, terms):
     """Return parent + sum of coefficient x contribution - child.
 
     A version is the digests of its weights and of remainders, and stands for their sum. `terms` are (digest,
@@ -33,7 +33,9 @@ def compute_merge_error(codec, blobs, parent_digests, child_digests, terms):
 
     def decode_version(digest, *remainder_digests):
         weights = codec.layout.view_vector(blobs[digest]).astype(np.float64)
-        return weights + sum(codec.decode_sum(blobs[digest]) for digest in filter(None, remainder_digests))
+        return weights + sum(
+            codec.decode_sum(blobs[digest], expert) for digest in filter(None, remainder_digests)
+        )
 
     change = sum(coefficient * codec.decode_update(blobs[digest]) for digest, coefficient in terms)
     return decode_version(*parent_digests) + change - decode_version(*child_digests)
@@ -303,7 +305,9 @@ class Oracle:
         elif parent_remainder:
             added.append(parent_remainder)
         child_digests = record.digest, record.remainder_digest
-        error = compute_merge_error(self._codec, self._blobs, (parent_digest, *added), child_digests, terms)
+        error = compute_merge_error(
+            self._codec, record.expert, self._blobs, (parent_digest, *added), child_digests, terms
+        )
         peak = np.abs(error).max()
         assert peak < _WEIGHT_TOLERANCE, f"P4: {record} is {peak} from its parent plus its contributions"
         self.counts["added_remainders"] += len(record.added_remainder_ids)

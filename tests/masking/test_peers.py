@@ -35,7 +35,7 @@ from tests.blobs.deltas import create_codec, create_delta
 from tests.transport.nodes import open_network
 
 SHAPES = {"bias": (100,), "weight": (16, 64)}
-CODEC = create_codec(SHAPES, "coordinates")
+CODEC = create_codec(SHAPES)
 SHAPE, SUM_UNIT = get_masked_shape(CODEC, 0), 2.0**-20
 
 

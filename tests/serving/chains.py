@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from peermoe.blobs.merge import compute_version
-from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.enrolment.genesis import ModelSettings, create_genesis
@@ -48,14 +48,15 @@ class Chains:
     def create_initial_weights(self, expert):
         return self.layout.get_layout(expert).build_file(self._model.create_initial_weights(expert))
 
-    def commit_version(self, expert, parent=None):
+    def commit_version(self, expert, parent=None, folds=False):
         """With `parent`, the version belongs to its lineage and is not the clinic's head."""
         base, generator = parent or self.heads[expert], np.random.default_rng(len(self.blobs))
         total = self._codec.create_sum()
-        self._codec.add_contributions(total, [(self._codec.encode_delta(self._create_delta(generator)), 1.0)])
-        merged = compute_version(
-            self.packages, expert, base.version, self.blobs[base.blob_digest], total, [], True
+        blob = self._codec.encode_delta(
+            self._create_delta(generator), expert, read_generation(self.blobs[base.blob_digest])
         )
+        self._codec.add_contributions(total, [(blob, 1.0)])
+        merged = compute_version(self.packages, expert, self.blobs[base.blob_digest], total, [], folds)
         package_digest, step_digest = compute_digest(merged.package), compute_digest(merged.step)
         self.blobs |= {
             merged.digest: merged.weights,

@@ -105,7 +105,7 @@ def test_step_that_changes_no_weight_is_appended_once(local_version, expected_ve
         3: replace(create_head(0, 3), parent_digest="v1", package_digest="p3"),
     }
     steps = [*heads[2].list_steps(), *heads[3].list_steps()]
-    update = plan_update(heads[3], steps, [get_package_id(heads[local_version])], FILE_SIZE)
+    update = plan_update(heads[3], steps, [get_package_id(heads[local_version])], FILE_SIZE, may_skip=False)
     assert [step.version for step in update.steps] == expected_versions
 
 

@@ -88,11 +88,6 @@ def get_block_range(elements: slice) -> slice:
     return slice(elements.start // BLOCK_LENGTH, count_blocks(elements.stop))
 
 
-def get_inner_block_range(elements: slice) -> slice:
-    """Return the blocks that lie wholly in `elements`."""
-    return slice(count_blocks(elements.start), elements.stop // BLOCK_LENGTH)
-
-
 def view_bytes(array: ArrayLike) -> memoryview:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
 

@@ -25,11 +25,9 @@ BLOCK_LENGTH: Final = 64
 MAX_MAGNITUDE: Final = 1e12
 # No sum of contributions that holders accept reaches this, so none can block its lineage.
 MAX_SUM_MAGNITUDE: Final = 1e20
-# Large matrices travel as factors, and everything else as `int4`.
+# Trainers send integer coordinates on a public basis, and API deltas travel as `int4`.
 LOW_RANK: Final = "lowrank"
 DEFAULT_ENCODING: Final = LOW_RANK
-# Trainers send integer coordinates on a public basis, and API deltas travel as `int4`.
-COORDINATES: Final = "coordinates"
 
 HEADER: Final = struct.Struct("<4sHHQ")  # magic, format version, bits, element count
 MAGIC: Final = b"PMOE"
@@ -172,7 +170,7 @@ FLOAT32: Final = ENCODINGS["float32"]
 
 def get_encoding(name: str) -> Encoding:
     """Return the encoding of dense values in a network with the encoding `name`."""
-    if name in (LOW_RANK, COORDINATES):
+    if name == LOW_RANK:
         return ENCODINGS["int4"]
     if name not in ENCODINGS:
         raise InputError(f"unknown encoding {name!r}; choose one of {', '.join([LOW_RANK, *ENCODINGS])}")

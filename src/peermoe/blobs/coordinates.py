@@ -4,7 +4,7 @@ The coordinates are orthonormal, so the vector has the norm of the change.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -39,7 +39,7 @@ class Contribution(NamedTuple):
 class CoordinateLayout:
     """Concatenates the coordinates of an expert's tensors in name order, without exact and omitted ones."""
 
-    def __init__(self, spec: ModelSpec, expert: int, weights: Layout) -> None:
+    def __init__(self, spec: ModelSpec, expert: int, weights: Layout, buffer_names: Collection[str]) -> None:
         self._seed, self._expert, self._weights = spec.seed, expert, weights
         self._ranks = choose_ranks(spec, expert)
         self.shapes: dict[str, tuple[int, ...]] = {}
@@ -50,7 +50,7 @@ class CoordinateLayout:
                 (axis, rank), sides = self._ranks[name], list(get_matrix_shape(shape))
                 sides[axis] = min(rank, sides[axis])
                 shape = tuple(sides)
-            if math.prod(shape) and name not in (spec.exact_tensors or ()):
+            if math.prod(shape) and name not in buffer_names:
                 self.shapes[name] = shape
                 self._slices[name] = slice(self.length, self.length + math.prod(shape))
                 self.length += math.prod(shape)

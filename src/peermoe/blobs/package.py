@@ -1,48 +1,104 @@
-"""A package is the one blob from which a version's weights follow: a snapshot, and the steps since.
+"""A package is the one blob from which a version's weights follow: its coordinates, and a snapshot.
 
-A weights file is its own package. See docs/protocol.md.
+A step has the whole coordinates, so it applies to every package with the same snapshot. A weights file is its
+own package. See docs/protocol.md.
 """
 
+import math
 import struct
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from functools import partial
 from typing import Any, Final
 
 import msgspec
 import numpy as np
 
-from peermoe.blobs import snapshot
-from peermoe.blobs.blocks import Blocks, encode_blocks, get_block_range
-from peermoe.blobs.codec import FLOAT32, Buffer
-from peermoe.blobs.coordinate_package import CoordinatePackages
+from peermoe.blobs.blocks import Blocks, encode_blocks
+from peermoe.blobs.codec import (
+    ENCODINGS,
+    FLOAT32,
+    LOW_RANK,
+    Buffer,
+    count_blocks,
+    find_block_peaks,
+    get_encoding,
+    pad_blocks,
+)
+from peermoe.blobs.coordinates import multiply_factors
 from peermoe.blobs.float_environment import use_default_float_environment
-from peermoe.blobs.sections import PLAIN_FORMAT_VERSION, Matrix, decode_message, encode_message
-from peermoe.blobs.snapshot import StoredMatrix
+from peermoe.blobs.released import Seed
+from peermoe.blobs.sections import FACTORED_SECTIONS, Generation, decode_message, encode_message, read_format
 from peermoe.blobs.store import compute_digest
-from peermoe.blobs.update_codec import UpdateCodec
-from peermoe.model.factors import FactoredMatrix, Factors
+from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
+from peermoe.model.basis import Basis, VersionTensors
+from peermoe.model.factors import FactoredMatrix, Factors, Matrix
 from peermoe.model.protocol import Vector
 
 _HEADER: Final = struct.Struct("<8sH32s")  # magic, format version, digest of the weights file
 # As the start of a weights file, it would be a header length of 5 x 10^18 bytes.
 _MAGIC: Final = b"PMOEPACK"
-_FORMAT_VERSION: Final = 1
-_SNAPSHOT_INTERVAL: Final = 8
+_STEP_MAGIC: Final = b"PMOESTEP"
+_FORMAT_VERSION, _RELEASED_FORMAT_VERSION = 2, 1
+_COARSE, _FINE = ENCODINGS["int8"], ENCODINGS["int16"]
+# Folded coordinates are flattened once they exceed this many bytes for each weight.
+_MAX_FOLDED_BYTES: Final = 0.3
+# Up to this ratio of the flattened values to the new ones, int8 loses about 2.5% of the new ones' norm.
+_MAX_COARSE_RATIO: Final = 4
+_NO_BLOCKS: Final = encode_blocks(FLOAT32, np.empty(0, np.float32))
 
 InitialTensors = Mapping[str, Vector | FactoredMatrix]
+_Layer = tuple[Generation, Blocks]
 
 
-class Contents(msgspec.Struct, frozen=True, array_like=True):
-    """The weights are the initial ones if `is_seeded`, plus `matrices`, plus `dense`."""
+class _State(msgspec.Struct, frozen=True, array_like=True):
+    # Empty if there is no snapshot.
+    snapshot_digest: str
+    generation: Generation
+    # The sum of the trainers' contributions since the last fold.
+    coordinates: Blocks
+    # The change of the exact tensors, as float32.
+    buffers: Blocks
 
-    is_seeded: bool
-    # Float32 blocks of the flat vector: small tensors and API contributions.
+
+class _Package(msgspec.Struct, frozen=True, array_like=True):
+    state: _State
+    # An encoded `_Snapshot`, or nothing for seeded initial weights. It ends the blob.
+    snapshot: memoryview
+
+
+class _Snapshot(msgspec.Struct, frozen=True, array_like=True):
+    """The sum of its fields."""
+
+    # A weights file or a package of format version 1, or nothing for seeded initial weights.
+    base: memoryview = msgspec.field(default_factory=lambda: memoryview(b""))
+    flattened: Blocks = _NO_BLOCKS
+    folded: tuple[_Layer, ...] = ()
+    # API deltas, as float32.
+    dense: Blocks = _NO_BLOCKS
+
+
+class _Step(msgspec.Struct, frozen=True, array_like=True):
+    state: _State
+    parent_snapshot_digest: str
+    # What it adds to the snapshot.
+    folded: tuple[_Layer, ...]
     dense: Blocks
-    matrices: dict[str, StoredMatrix]
-    # Of the merges that allowed a snapshot.
-    merge_count: int = 0
 
 
-_CONTENTS_DECODER: Final = msgspec.msgpack.Decoder(Contents)
+_INITIAL_PACKAGE: Final = _Package(_State("", 0, _NO_BLOCKS, _NO_BLOCKS), memoryview(b""))
+
+
+def keeps_snapshot(step: Buffer) -> bool:
+    """Return whether `step` changes only the coordinates, so that the next one applies to its parent too."""
+    if not _has_header(step, _STEP_MAGIC):
+        return False
+    decoded = decode_message(_Step, step, _HEADER.size)
+    return not (decoded.folded or decoded.dense.edges)
+
+
+def read_generation(package: Buffer) -> int:
+    return _unpack_package(package).state.generation if _has_header(package, _MAGIC) else 0
 
 
 def read_weights_digest(blob: Buffer) -> str | None:
@@ -63,45 +119,53 @@ class PackageCodec:
     ) -> None:
         """`seeded_digests` has version 0 of the experts whose initial weights every clinic can compute."""
         self.codec = codec
-        # Float32 matrices and API contributions, with room for block indices and factors.
-        self.max_size = (3 if codec.has_matrices else 1) * codec.layout.file_size
+        # A released package takes up to three times the weights file, and the other parts less than that.
+        self.max_size = 6 * codec.layout.file_size + 4096 if codec.has_coordinates else codec.layout.file_size
         self._seeded_digests = seeded_digests
         self._create_initial_weights = create_initial_weights
-        self.coordinates = None
-        if codec.has_coordinates:
-            self.coordinates = CoordinatePackages(
-                codec, seeded_digests, self._flatten_initial_weights, self._view_weights
-            )
-            self.max_size = 6 * codec.layout.file_size + 4096
+
+    @use_default_float_environment()
+    def advance_version(
+        self, expert: int, parent: Buffer, total: UpdateSum, remainders: Sequence[Buffer], folds: bool
+    ) -> tuple[Buffer, Buffer, str, Buffer]:
+        """Return the child's package, weights file, digest and step. Leaves its rounding error in `total`."""
+        if not self.codec.has_coordinates:
+            weights = self._add_to_weights(parent, dense_step := self.codec.extract_step(total, remainders))
+            return weights, weights, compute_digest(weights), dense_step
+        contents = self._read_package(expert, parent)
+        step = self._extract_step(expert, contents.state, total, remainders, folds)
+        contents = self._apply_step(expert, contents, step)
+        digest = compute_digest(weights := self._build_weights(expert, contents))
+        package = _pack_blob(_MAGIC, digest, contents)
+        # Without a snapshot, a package is no larger than a step, and needs no parent.
+        return (
+            package,
+            weights,
+            digest,
+            _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package,
+        )
 
     @use_default_float_environment()
     def append_step(self, expert: int, package: Buffer, step: Buffer, digest: str) -> Buffer:
-        """Return the package of the child version, whose weights have `digest`."""
-        if self.coordinates:
-            return self.coordinates.append_step(expert, package, step, digest)
-        if self._is_plain_step(step):
-            return self._apply_plain_step(package, step)
-        return _pack_contents(self._append_step(expert, package, step), digest)
-
-    @use_default_float_environment()
-    def advance_version(self, expert: int, package: Buffer, step: Buffer) -> tuple[Buffer, Buffer, str]:
-        """Return the child's package, its weights file and that file's digest."""
-        if self._is_plain_step(step):
-            weights = self._apply_plain_step(package, step)
-            return weights, weights, compute_digest(weights)
-        contents = self._append_step(expert, package, step)
-        digest = compute_digest(weights := self._build_weights(expert, contents))
-        return _pack_contents(contents, digest), weights, digest
+        """Return the package of the step's version, whose weights have `digest`."""
+        if _has_header(step, _MAGIC):
+            return step
+        if _has_header(step, _STEP_MAGIC):
+            parent, decoded = self._read_package(expert, package), decode_message(_Step, step, _HEADER.size)
+            return _pack_blob(_MAGIC, digest, self._apply_step(expert, parent, decoded))
+        if read_format(step, self.codec.layout.element_count) != FACTORED_SECTIONS:
+            return self._add_to_weights(package, step)
+        is_initial = _has_header(package, _MAGIC) and _unpack_package(package) == _INITIAL_PACKAGE
+        released = self.codec.get_released_decoder()
+        child = released.append_step(self._get_seed(expert), None if is_initial else package, step)
+        return _HEADER.pack(_MAGIC, _RELEASED_FORMAT_VERSION, bytes.fromhex(digest)) + child
 
     @use_default_float_environment()
     def materialise_weights(self, expert: int, package: Buffer) -> Buffer:
         """Return the weights file. Raises ValueError if it lacks the digest in the package's header."""
         if (expected := read_weights_digest(package)) is None:
             return package
-        if self.coordinates:
-            weights = self.coordinates.build_weights(expert, package)
-        else:
-            weights = self._build_weights(expert, self.read_contents(expert, package))
+        weights = self._build_weights(expert, self._read_package(expert, package))
         if (digest := compute_digest(weights)) != expected:
             raise ValueError(
                 f"the package of expert {expert} has weights of digest {digest}, expected {expected}"
@@ -110,151 +174,196 @@ class PackageCodec:
 
     def create_initial_package(self, expert: int) -> Buffer:
         """Return a package of a seeded version 0. Its children are those of the weights file."""
-        if self.coordinates:
-            return self.coordinates.create_initial_package(expert)
-        return _pack_contents(self._create_initial_contents(), self._seeded_digests[expert])
+        return _pack_blob(_MAGIC, self._seeded_digests[expert], _INITIAL_PACKAGE)
 
-    def view_changes(self, package: Buffer) -> dict[str, Vector | Factors] | None:
-        """Return the weights minus the initial ones, to rounding, or None unless those are the base."""
-        if not read_weights_digest(package) or not (contents := self._unpack_contents(package)).is_seeded:
+    def view_tensors(self, expert: int, package: Buffer, initial: dict[str, Any]) -> VersionTensors | None:
+        """Return the weights, to rounding, with each FactoredMatrix of `initial` still factored.
+
+        Overwrites `initial`. Returns None if the package has no such form.
+        """
+        if not read_weights_digest(package):
             return None
-        layout = self.codec.layout
-        changes: dict[str, Vector | Factors] = {}
-        for name, shape in layout.shapes.items():
-            elements, stored = layout.slices[name], contents.matrices.get(name)
-            values = contents.dense.read_range(elements, layout.element_count)
-            if stored and not stored.dense and values is None and len(shape) == 2:
-                changes[name] = _decode_factors(self.codec.matrices[name], stored)
+        state, snapshot = (contents := self._read_package(expert, package)).state, _unpack_snapshot(contents)
+        if snapshot.flattened.edges or (snapshot.base and not read_weights_digest(snapshot.base)):
+            return None
+        changes = self.codec.get_released_decoder().view_changes(snapshot.base) if snapshot.base else {}
+        if changes is None:
+            return None
+        layout, weights = self.codec.get_layout(expert), self.codec.layout
+        layers = [
+            (generation, _decode_blocks(blocks, layout.length))
+            for generation, blocks in (*snapshot.folded, (state.generation, state.coordinates))
+            if blocks.edges
+        ]
+        exact_layout = self.codec.exact_layout
+        buffers = exact_layout.split_vector(_decode_blocks(state.buffers, exact_layout.element_count))
+        for name, tensor in initial.items():
+            dense = snapshot.dense.read_range(weights.slices[name], weights.element_count)
+            own_layers = layers if name in layout.shapes else []
+            change = changes.get(name)
+            if isinstance(tensor, FactoredMatrix):
+                terms: list[Callable[[], Factors]] = [
+                    partial(_build_factors, basis, layout.read_tensor(name, vector))
+                    for generation, vector in own_layers
+                    if (basis := layout.find_basis(name, generation))
+                ]
+                if dense is not None or len(terms) < len(own_layers) or isinstance(change, np.ndarray):
+                    return None
+                if terms := terms + ([change] if change else []):
+                    initial[name] = replace(tensor, decode_factors=partial(_concatenate_factors, terms))
                 continue
-            values = np.zeros(elements.stop - elements.start, np.float32) if values is None else values
-            if stored:
-                stored.add_values(self.codec.matrices[name], values)
-            changes[name] = values.reshape(shape)
-        return changes
+            for generation, vector in own_layers:
+                layout.add_tensor(name, vector, generation, tensor)
+            for values in (
+                multiply_factors(change()) if callable(change) else change,
+                buffers.get(name),
+                dense,
+            ):
+                if values is not None:
+                    tensor += values.reshape(tensor.shape)
+            tensor.flags.writeable = False
+        return VersionTensors(initial, state.generation)
 
-    def view_factors(self, package: Buffer, name: str) -> Factors:
-        """Return one item of `view_changes`, which must be factors there."""
-        return _decode_factors(self.codec.matrices[name], self._unpack_contents(package).matrices[name])
+    def _read_package(self, expert: int, package: Buffer) -> _Package:
+        """Any other version becomes the base of a snapshot."""
+        if _has_header(package, _MAGIC):
+            return _unpack_package(package)
+        if not read_weights_digest(package) and compute_digest(package) == self._seeded_digests.get(expert):
+            return _INITIAL_PACKAGE
+        return _attach_snapshot(_INITIAL_PACKAGE.state, _Snapshot(memoryview(package)))
 
-    def read_contents(self, expert: int, package: Buffer, prefers_seed: bool = False) -> Contents:
-        """With `prefers_seed`, they are relative to the initial weights if every clinic can compute those."""
-        is_plain = read_weights_digest(package) is None
-        contents = self._read_weights_file(expert, package) if is_plain else self._unpack_contents(package)
-        if prefers_seed and not contents.is_seeded and expert in self._seeded_digests:
-            return self._subtract_initial_weights(expert, contents)
-        return contents
+    def _extract_step(
+        self, expert: int, state: _State, total: UpdateSum, remainders: Sequence[Buffer], folds: bool
+    ) -> _Step:
+        codec, generation, coordinates = self.codec, state.generation, state.coordinates
+        # A part is rounded again only if the merge adds to it, so neither affects the other's error.
+        is_trained, has_api_deltas = generation in total.coordinates, bool(total.is_block_used.any())
+        for remainder in remainders:
+            codec.add_sum(total, remainder)
+        length = codec.get_layout(expert).length
+        if any(len(values) != length for values in total.coordinates.values()):
+            raise ValueError(f"the sum does not have the {length} coordinates of expert {expert}")
+        if is_trained or folds:
+            total.add_coordinates(generation, _decode_blocks(coordinates, length))
+            coordinates, generation = _NO_BLOCKS, generation + folds
+        if is_trained and not folds:
+            coordinates = encode_blocks(_COARSE, total.coordinates[generation].astype(np.float32))
+            total.add_coordinates(generation, _decode_blocks(coordinates, length), -1.0)
+        folded = tuple(
+            (other, encode_blocks(_COARSE, total.coordinates.pop(other).astype(np.float32)))
+            for other in sorted(total.coordinates.keys() - {generation})
+        )
+        # The first merge without API deltas adds all of their remainder, so that later steps are small.
+        encoding = FLOAT32 if total.is_lossless else get_encoding(LOW_RANK) if has_api_deltas else _FINE
+        dense = encode_blocks(encoding, total.dense, total.is_block_used)
+        if has_api_deltas and not total.is_lossless:
+            dense.add_values(total.dense, -1.0)
+        else:
+            total.is_block_used[:], total.is_lossless = False, False
+        state.buffers.add_values(total.exact)
+        buffers, total.exact = encode_blocks(FLOAT32, total.exact), np.zeros_like(total.exact)
+        folded = tuple(layer for layer in folded if layer[1].edges)
+        return _Step(_State("", generation, coordinates, buffers), state.snapshot_digest, folded, dense)
 
-    def _unpack_contents(self, package: Buffer) -> Contents:
-        if (version := _HEADER.unpack_from(package)[1]) != _FORMAT_VERSION:
-            raise ValueError(f"the package has format version {version}, expected {_FORMAT_VERSION}")
-        contents = decode_message(_CONTENTS_DECODER, memoryview(package)[_HEADER.size :])
-        if contents.matrices.keys() != self.codec.matrices.keys():
-            raise ValueError(f"the package does not have the matrices {list(self.codec.matrices)[:20]}")
-        return contents
+    def _apply_step(self, expert: int, parent: _Package, step: _Step) -> _Package:
+        if (digest := parent.state.snapshot_digest) != step.parent_snapshot_digest:
+            raise ValueError(f"the step needs the snapshot {step.parent_snapshot_digest!r}")
+        if not (step.folded or step.dense.edges):
+            return _Package(msgspec.structs.replace(step.state, snapshot_digest=digest), parent.snapshot)
+        snapshot, element_count = _unpack_snapshot(parent), self.codec.layout.element_count
+        flattened, folded, dense = snapshot.flattened, snapshot.folded + step.folded, snapshot.dense
+        if step.dense.edges:
+            values = np.zeros(element_count, np.float32)
+            is_block_used = np.zeros(count_blocks(element_count), bool)
+            for blocks in (dense, step.dense):
+                is_block_used[blocks.add_values(values)] = True
+            dense = encode_blocks(FLOAT32, values, is_block_used)
+        if sum(len(blocks.values) for _, blocks in folded) > _MAX_FOLDED_BYTES * element_count:
+            flattened, folded = self._flatten_layers(expert, flattened, folded), ()
+        return _attach_snapshot(step.state, _Snapshot(snapshot.base, flattened, folded, dense))
 
-    def _create_initial_contents(self) -> Contents:
-        dense = encode_blocks(FLOAT32, np.empty(0, np.float32))
-        return Contents(True, dense, dict.fromkeys(self.codec.matrices, StoredMatrix()))
+    def _flatten_layers(self, expert: int, flattened: Blocks, folded: Sequence[_Layer]) -> Blocks:
+        self._add_layers(expert, folded, values := np.zeros(self.codec.layout.element_count, np.float32))
+        new_peak_sum = math.fsum(find_block_peaks(pad_blocks(values)))
+        flattened.add_values(values)
+        is_coarse = math.fsum(find_block_peaks(pad_blocks(values))) <= _MAX_COARSE_RATIO * new_peak_sum
+        return encode_blocks(_COARSE if is_coarse else _FINE, values)
 
-    def _is_plain_step(self, step: Buffer) -> bool:
-        return not self.codec.has_matrices or self.codec.format.read_version(step) == PLAIN_FORMAT_VERSION
+    def _add_layers(self, expert: int, layers: Sequence[_Layer], weights: Vector) -> None:
+        layout = self.codec.get_layout(expert)
+        for generation, blocks in layers:
+            layout.add_change(_decode_blocks(blocks, layout.length), generation, weights)
 
-    def _apply_plain_step(self, parent: Buffer, step: Buffer) -> memoryview:
+    def _build_weights(self, expert: int, contents: _Package) -> memoryview:
+        codec, state, snapshot = self.codec, contents.state, _unpack_snapshot(contents)
+        file, vector = codec.layout.allocate_file()
+        if not snapshot.base:
+            self._write_initial_weights(expert, vector)
+        elif read_weights_digest(snapshot.base):
+            codec.get_released_decoder().write_weights(self._get_seed(expert), snapshot.base, vector)
+        else:
+            vector[:] = codec.layout.view_checked_vector(snapshot.base)
+        snapshot.flattened.add_values(vector)
+        self._add_layers(expert, (*snapshot.folded, (state.generation, state.coordinates)), vector)
+        if state.buffers.edges:
+            codec.add_exact_tensors(vector, _decode_blocks(state.buffers, codec.exact_layout.element_count))
+        snapshot.dense.add_values(vector)
+        return file.toreadonly()
+
+    def _add_to_weights(self, parent: Buffer, step: Buffer) -> memoryview:
         file, vector = self.codec.layout.allocate_file()
-        vector[:] = self._view_weights(parent)
+        vector[:] = self.codec.layout.view_checked_vector(parent)
         self.codec.apply_update(vector, step)
         return file.toreadonly()
 
-    def _append_step(self, expert: int, package: Buffer, step: Buffer) -> Contents:
-        codec, sections = self.codec, self.codec.format.unpack_sections(step)
-        parent = self.read_contents(expert, package, prefers_seed=sections.allows_snapshot)
-        total = codec.create_sum()
-        total.is_block_used[parent.dense.add_values(total.dense)] = True
-        codec.add_dense_sections(total, sections, 1.0)
-        codec.move_exact_tensors(total)
-        merge_count, matrices = parent.merge_count + sections.allows_snapshot, {}
-        # Staggered, so that a clinic takes only a few snapshots in each round.
-        is_due = (merge_count + expert) % _SNAPSHOT_INTERVAL == 0
-        for name, matrix in codec.matrices.items():
-            stored, dense_step = parent.matrices[name], sections.matrix_blocks.get(name)
-            if name in sections.factors:
-                stored = snapshot.append_factors(matrix, stored, sections.factors[name])
-            if not sections.allows_snapshot:
-                if dense_step:
-                    dense_step.add_values(total.dense[codec.layout.slices[name]])
-                    total.is_block_used[get_block_range(codec.layout.slices[name])] = True
-            elif (
-                dense_step
-                or stored.is_lossless
-                or snapshot.has_large_steps(matrix, stored)
-                or (is_due and stored.steps)
-            ):
-                stored = snapshot.take_snapshot(matrix, stored, dense_step, parent.is_seeded)
-            matrices[name] = stored
-        dense = encode_blocks(FLOAT32, total.dense, total.is_block_used)
-        return Contents(parent.is_seeded, dense, matrices, merge_count)
+    def _get_seed(self, expert: int) -> Seed:
+        return Seed(expert, self._seeded_digests.get(expert), partial(self._write_initial_weights, expert))
 
-    def _build_weights(self, expert: int, contents: Contents) -> memoryview:
-        file, vector = self.codec.layout.allocate_file()
-        if contents.is_seeded:
-            self._flatten_initial_weights(expert, out=vector)
-        else:
-            vector[:] = 0
-        for name, matrix in self.codec.matrices.items():
-            contents.matrices[name].add_values(matrix, vector[self.codec.layout.slices[name]])
-        contents.dense.add_values(vector)
-        return file.toreadonly()
-
-    def _read_weights_file(self, expert: int, file: Buffer) -> Contents:
-        if expert in self._seeded_digests and compute_digest(file) == self._seeded_digests[expert]:
-            return self._create_initial_contents()
-        vector, matrices = self._view_weights(file).copy(), {}
-        for name in self.codec.matrices:
-            values = vector[self.codec.layout.slices[name]]
-            matrices[name] = StoredMatrix(encode_blocks(FLOAT32, values))
-            values[:] = 0
-        return Contents(False, encode_blocks(FLOAT32, vector), matrices)
-
-    def _subtract_initial_weights(self, expert: int, contents: Contents) -> Contents:
-        vector, matrices = -self._flatten_initial_weights(expert), {}
-        for name, matrix in self.codec.matrices.items():
-            contents.matrices[name].add_values(matrix, values := vector[self.codec.layout.slices[name]])
-            matrices[name] = StoredMatrix(encode_blocks(FLOAT32, values))
-            values[:] = 0
-        contents.dense.add_values(vector)
-        return Contents(True, encode_blocks(FLOAT32, vector), matrices, contents.merge_count)
-
-    def _flatten_initial_weights(self, expert: int, out: Vector | None = None) -> Vector:
+    def _write_initial_weights(self, expert: int, vector: Vector) -> None:
         if (tensors := self._create_initial_weights(expert)) is None:
             raise ValueError(
                 f"the package needs the initial weights of expert {expert}, which are not seeded"
             )
-        vector = np.empty(self.codec.layout.element_count, np.float32) if out is None else out
         for name, view in self.codec.layout.split_vector(vector).items():
             if isinstance(tensor := tensors[name], FactoredMatrix):
                 tensor.write_initial_rows(view)
             else:
                 view[...] = tensor
-        return vector
-
-    def _view_weights(self, file: Buffer) -> Vector:
-        layout = self.codec.layout
-        if len(file) != layout.file_size or file[: len(layout.header)] != layout.header:
-            raise ValueError(
-                f"the blob of {len(file)} bytes is not a weights file of {layout.file_size} bytes"
-            )
-        return layout.view_vector(file)
 
 
-def _pack_contents(contents: Contents, digest: str) -> memoryview:
-    return encode_message(_HEADER.pack(_MAGIC, _FORMAT_VERSION, bytes.fromhex(digest)), contents)
+def _has_header(blob: Buffer, magic: bytes) -> bool:
+    return len(blob) >= _HEADER.size and _HEADER.unpack_from(blob)[:2] == (magic, _FORMAT_VERSION)
 
 
-def _decode_factors(matrix: Matrix, stored: StoredMatrix) -> Factors:
-    terms = stored.list_terms(matrix)
-    if not terms:
-        return Factors(np.empty((matrix.shape[0], 0), np.float32), np.empty((0, matrix.shape[1]), np.float32))
-    short = np.concatenate([term.decode_short() for term in terms], dtype=np.float32)
-    # It stays int8, because a prediction converts it block by block.
-    long: Any = np.concatenate([term.unpack_long(max(matrix.shape)) for term in terms])
-    return Factors(long.T, short) if matrix.is_transposed else Factors(short.T, long)
+def _pack_blob(magic: bytes, digest: str, message: _Package | _Step) -> memoryview:
+    return encode_message(_HEADER.pack(magic, _FORMAT_VERSION, bytes.fromhex(digest)), message)
+
+
+def _unpack_package(package: Buffer) -> _Package:
+    return decode_message(_Package, package, _HEADER.size)
+
+
+def _unpack_snapshot(package: _Package) -> _Snapshot:
+    return decode_message(_Snapshot, package.snapshot, 0) if package.snapshot else _Snapshot()
+
+
+def _attach_snapshot(state: _State, snapshot: _Snapshot) -> _Package:
+    encoded = encode_message(b"", snapshot)
+    return _Package(msgspec.structs.replace(state, snapshot_digest=compute_digest(encoded)), encoded)
+
+
+def _decode_blocks(blocks: Blocks, length: int) -> Vector:
+    blocks.add_values(vector := np.zeros(length, np.float32))
+    return vector
+
+
+def _build_factors(basis: Basis, coordinates: Matrix) -> Factors:
+    matrix = basis.build_matrix()
+    return Factors(coordinates, matrix) if basis.axis else Factors(matrix.T, coordinates)
+
+
+def _concatenate_factors(terms: Sequence[Callable[[], Factors]]) -> Factors:
+    items = [build_term() for build_term in terms]
+    if len(items) == 1:
+        return items[0]
+    return Factors(np.hstack([item.left for item in items]), np.vstack([item.right for item in items]))

@@ -8,7 +8,7 @@ import msgspec
 import typer
 from rich.filesize import decimal as format_bytes
 
-from peermoe.blobs.codec import COORDINATES
+from peermoe.blobs.codec import LOW_RANK
 from peermoe.cli.approval import format_served_releases
 from peermoe.cli.node_api import (
     ClinicOption,
@@ -48,7 +48,7 @@ def _describe_clinic(clinic: ClinicView) -> str:
 def describe_masking(is_masked: bool, encoding: str) -> str:
     if is_masked:
         return "Masking: on for trainers' expert updates; holders can read API deltas"
-    cause = "--no-masking" if encoding == COORDINATES else f"--encoding {encoding}"
+    cause = "--no-masking" if encoding == LOW_RANK else f"--encoding {encoding}"
     return f"Masking: off ({cause}); holders can read every expert update"
 
 

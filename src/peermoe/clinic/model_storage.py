@@ -11,6 +11,7 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
+from peermoe.migrations.released_encoding.package import ReleasedEncoding
 from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import Tensors
@@ -35,7 +36,7 @@ class ModelStorage:
         self.definition = load_clinic_model(genesis.model, config)
         self.layout = ModelLayout(genesis.model)
         self.packages = PackageCodec(
-            UpdateCodec(genesis.model, genesis.encoding),
+            UpdateCodec(genesis.model, genesis.encoding, ReleasedEncoding(genesis.model)),
             genesis.initial_digests if genesis.model.seeded else {},
             self._create_seeded_tensors,
         )

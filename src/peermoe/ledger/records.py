@@ -6,7 +6,7 @@ from typing import Any, Final, Literal, Protocol, Self
 
 import msgspec
 
-from peermoe.blobs.codec import COORDINATES
+from peermoe.blobs.codec import LOW_RANK
 from peermoe.blobs.merge_rule import NormHistory
 from peermoe.config import Role
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
@@ -91,7 +91,7 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     @property
     def is_masked(self) -> bool:
         """Whether trainers mask their contributions."""
-        return self.masking is True and self.encoding == COORDINATES
+        return self.masking is True and self.encoding == LOW_RANK
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):

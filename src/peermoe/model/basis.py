@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from peermoe.model.factors import Factors, Matrix
 from peermoe.model.ranks import get_matrix_shape
@@ -56,12 +57,13 @@ class Basis:
         self.rank = rank = min(rank, length)
         self.coordinate_shape = (self.shape[0], rank) if axis else (rank, self.shape[1])
         label = f"{seed} {expert} {name}" + (f"\0{generation}" if generation else "")
-        keys = np.frombuffer(blake3(label.encode(), derive_key_context=_CONTEXT).digest(8 * length), "<u8")
-        # With the index in its low half, each key is distinct, so every sorting algorithm gives this order.
-        self._order = np.sort(keys >> 32 << 32 | np.arange(length, dtype=np.uint64)).astype(np.int32)
-        self.groups = np.empty(length, np.int32)
-        self.groups[self._order] = np.arange(length, dtype=np.int32) % rank
-        self.signs = (keys & 1).astype(np.int8) * np.int8(2) - np.int8(1)
+        # Each whole run of `rank` indices is rotated by its own offset, which needs no sort.
+        run_count = length // rank
+        content = blake3(label.encode(), derive_key_context=_CONTEXT).digest(4 * run_count + -(-length // 8))
+        self._offsets = np.append(np.frombuffer(content, "<u4", run_count).astype(np.int64) % rank, 0)
+        self.groups = self._rotate_runs(self._offsets).reshape(-1)[:length]
+        bits = np.unpackbits(np.frombuffer(content, np.uint8, offset=4 * run_count), count=length)
+        self.signs = bits.view(np.int8) * np.int8(2) - np.int8(1)
         self.counts = count_group_sizes(length, rank)
 
     def build_matrix(self) -> Matrix:
@@ -77,17 +79,21 @@ class Basis:
     def add_coordinates(self, coordinates: Matrix, matrix: Matrix) -> None:
         """Add the change that `coordinates` describe to `matrix`, in place."""
         signed = np.concatenate([coordinates, -coordinates], axis=self.axis)
-        indices = self.groups + self.rank * (self.signs < 0)
+        indices = self.groups + np.int32(self.rank) * (self.signs < 0)
         step = max(1, _BLOCK_LENGTH // self.shape[1])
         for rows in (slice(start, start + step) for start in range(0, len(matrix), step)):
             matrix[rows] += signed[rows].take(indices, axis=1) if self.axis else signed[indices[rows]]
 
     def sum_groups(self, matrix: Matrix) -> Matrix:
         """Return each group's signed sum along `axis`. The other axis may have any length."""
-        rows = (matrix.T if self.axis else matrix)[self._order] * self.signs[self._order, None]
-        whole_count = len(rows) // self.rank * self.rank
-        sums = rows[:whole_count].reshape(len(rows) // self.rank, self.rank, rows.shape[1]).sum(axis=0)
-        sums[: len(rows) - whole_count] += rows[whole_count:]
+        length, rank = len(self.groups), self.rank
+        run_starts = rank * np.arange(len(self._offsets))[:, None]
+        order = (self._rotate_runs(-self._offsets % rank) + run_starts).reshape(-1)[:length]
+        signed = matrix.take(order, axis=self.axis)
+        signed = (signed.T if self.axis else signed) * self.signs[order, None]
+        whole_length = length // rank * rank
+        sums = signed[:whole_length].reshape(length // rank, rank, signed.shape[1]).sum(axis=0)
+        sums[: length - whole_length] += signed[whole_length:]
         return np.ascontiguousarray(sums.T if self.axis else sums, np.float32)
 
     def project_matrix(self, matrix: Matrix | Factors) -> Matrix:
@@ -99,6 +105,11 @@ class Basis:
         else:
             sums = self.sum_groups(matrix.left) @ matrix.right
         return np.asarray(sums / (self.counts if self.axis else self.counts[:, None]), np.float32)
+
+    def _rotate_runs(self, offsets: NDArray[np.int64]) -> NDArray[np.int32]:
+        """Return a row for each of `offsets`: `(arange(rank) + offset) % rank`."""
+        run = np.arange(self.rank, dtype=np.int32)
+        return np.lib.stride_tricks.sliding_window_view(np.concatenate([run, run]), self.rank)[offsets]
 
 
 _get_cached_basis: Final = functools.lru_cache(2048)(Basis)

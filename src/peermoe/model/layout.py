@@ -57,6 +57,12 @@ class Layout:
     def view_vector(self, file: bytes | memoryview) -> Vector:
         return np.frombuffer(file, np.float32, self.element_count, len(self.header))
 
+    def view_checked_vector(self, file: bytes | memoryview) -> Vector:
+        """Raises ValueError unless `file` is a weights file of this layout."""
+        if len(file) != self.file_size or file[: len(self.header)] != self.header:
+            raise ValueError(f"the blob of {len(file)} bytes is not a weights file of {self.file_size} bytes")
+        return self.view_vector(file)
+
     def view_tensors(self, file: bytes | memoryview) -> dict[str, Vector]:
         return self.split_vector(self.view_vector(memoryview(file).toreadonly()))
 

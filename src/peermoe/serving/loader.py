@@ -6,8 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from peermoe.blobs.codec import Buffer
-from peermoe.blobs.coordinate_package import read_generation
-from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import format_expert

@@ -73,7 +73,7 @@ class RefreshCore:
         self._downlink_bytes_per_s = downlink_bytes_per_s
         self._steps = {expert: deque[Step](maxlen=MAX_STEP_COUNT) for expert in file_sizes}
         self._held_steps: dict[int, list[Step]] = {}
-        # The experts that need every step until they are at their heads, because their snapshots have changed.
+        # The experts whose snapshots have changed, so that they need every step until they are current.
         self._unskippable: set[int] = set()
         self._prefetches: list[events.PrefetchRequested] = []
         self._common_experts = [expert for expert in file_sizes if expert < 0]
@@ -318,7 +318,7 @@ class RefreshCore:
         expert = update.head.expert
         del self.active[expert, update.is_prefetch]
         if error and error.code == "step_rejected":
-            if update.skips_steps:
+            if update.may_skip_steps:
                 self._unskippable.add(expert)
                 return
             yield events.ReportProblem(error.code, str(error))

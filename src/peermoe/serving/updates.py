@@ -2,7 +2,7 @@
 
 import itertools
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from peermoe.blobs.messages import Priority, Sources
@@ -21,15 +21,12 @@ class Update(NamedTuple):
     priority: int = Priority.REFRESH
     # Whether the head is only kept, because the clinic is not in its lineage.
     is_prefetch: bool = False
+    # Whether it works only if no step since `base` has changed the snapshot.
+    may_skip_steps: bool = False
 
     @property
     def is_urgent(self) -> bool:
         return self.priority == Priority.FOREGROUND
-
-    @property
-    def skips_steps(self) -> bool:
-        """Whether it works only if the skipped steps have left the base's snapshot unchanged."""
-        return bool(self.base and self.steps and self.steps[0].parent_digest != self.base.digest)
 
     def list_blobs(self) -> list[tuple[str, int]]:
         """Return the digest and size of each download."""
@@ -53,7 +50,7 @@ def plan_update(
         # A step has all coordinates since its snapshot, which the local package probably has too.
         if get_package_id(step) == package and step.size < whole.size:
             base = next((other for other in local if other.digest == step.parent_digest), local[0])
-            return Update(head, base, (step,), step.size)
+            return Update(head, base, (step,), step.size, may_skip_steps=True)
     steps, size, digest, version = list[Step](), 0, head.digest, head.version + 1
     for step in sorted(known_steps, key=lambda step: -step.version):
         if step.digest == digest and step.version < version:

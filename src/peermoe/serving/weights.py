@@ -14,8 +14,7 @@ from functools import partial
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
-from peermoe.blobs.coordinate_package import keeps_snapshot, read_generation
-from peermoe.blobs.package import PackageCodec, read_weights_digest
+from peermoe.blobs.package import PackageCodec, keeps_snapshot, read_generation, read_weights_digest
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.basis import VersionTensors

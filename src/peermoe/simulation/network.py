@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer
-from peermoe.blobs.merge import compute_deferred_remainder, compute_version
+from peermoe.blobs.merge import compute_version
 from peermoe.blobs.merge_rule import (
     NO_HISTORY,
     Coefficient,
@@ -77,9 +77,7 @@ class Settings:
 class _Version:
     package: Buffer
     tensors: Tensors
-    # The rounding remainder, and the lead of the deferred one.
     remainders: tuple[Buffer, ...] = ()
-    tails: tuple[Buffer, ...] = ()
     merge_count: int = 0
     norm_history: NormHistory = NO_HISTORY
 
@@ -287,7 +285,7 @@ class SimulatedNetwork:
         if self._is_exact:
             file = exact.add_deltas(codec.layout, parent.package, terms)
             tensors = codec.layout.view_tensors(file)
-            self._heads[lineage] = _Version(file, tensors, (), (), parent.merge_count + 1, history)
+            self._heads[lineage] = _Version(file, tensors, (), parent.merge_count + 1, history)
             return
         codec.add_contributions(total := codec.create_sum(), terms)
         if momentum := self.settings.expert_momentum:
@@ -296,29 +294,11 @@ class SimulatedNetwork:
             )
             total.dense += momentum * self._velocities[lineage]
         expert = next(expert for expert, lineages in self.lineages.items() if lineage in lineages)
-        merged = compute_version(
-            self._packages,
-            expert,
-            parent.merge_count,
-            parent.package,
-            total,
-            parent.remainders,
-            codec.has_matrices,
-        )
-        remainders, tails = [merged.remainder] if merged.remainder else [], []
-        if merged.remainder and codec.has_matrices:
-            codec.add_contributions(total := codec.create_sum(), terms)
-            inherited = parent.remainders + parent.tails
-            lead, tail = compute_deferred_remainder(
-                self._packages, expert, parent.package, total, inherited, merged.package, merged.remainder
-            )
-            remainders.append(lead)
-            tails.append(tail)
+        merged = compute_version(self._packages, expert, parent.package, total, parent.remainders)
         self._heads[lineage] = _Version(
             merged.package,
             codec.layout.view_tensors(merged.weights),
-            tuple(remainders),
-            tuple(tails),
+            (merged.remainder,) if merged.remainder else (),
             parent.merge_count + 1,
             history,
         )

@@ -20,7 +20,9 @@ def find_remainders(context: Context, expert: int, head: Version) -> Remainders:
     def find_sum(digest: str | None) -> BlobSource | None:
         size = table.blobs[digest].size if digest in table.blobs else 0
         return (
-            find_source(context, expert, digest, size or context.codec.typical_sum_size) if digest else None
+            find_source(context, expert, digest, size or context.codec.implied_remainder_size)
+            if digest
+            else None
         )
 
     earlier = {

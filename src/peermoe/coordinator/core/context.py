@@ -23,7 +23,7 @@ class Context:
         self.placement = Placement(self.fleet, state, self.codec)
         self.authors = AuthorAdmission(state, self.fleet)
         self.keys = KeyDirectory(self.fleet)
-        self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec.typical_size)
+        self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec)
         # lineage -> a version number that its head is to reach, because a client has seen it elsewhere
         self.required_numbers: dict[int, int] = {}
         # release -> when a rollback to it last had to wait

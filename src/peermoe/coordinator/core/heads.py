@@ -8,6 +8,7 @@ from itertools import compress
 
 import msgspec
 
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.coordinator.core.holdings import Holdings
 from peermoe.coordinator.core.outbox import Outbox
@@ -30,8 +31,9 @@ class HeadPublisher:
     """A clinic gets a frame as soon as the last merge that it awaits has committed, and its earlier merges
     share frames. Other heads join those frames, or the next broadcast."""
 
-    def __init__(self, outbox: Outbox, fleet: Fleet, holdings: Holdings, typical_step_size: int) -> None:
-        self.tree = RelayTree(outbox, fleet, typical_step_size)
+    def __init__(self, outbox: Outbox, fleet: Fleet, holdings: Holdings, codec: UpdateCodec) -> None:
+        self.tree = RelayTree(outbox, fleet, codec.typical_size)
+        self._implied_step_size = codec.implied_step_size
         self._outbox = outbox
         self._state = outbox.state
         self._fleet = fleet
@@ -187,7 +189,7 @@ class HeadPublisher:
 
     def _get_step_size(self, version: Version) -> int:
         """A record has no `step_size` if the encoding gives every step the same size."""
-        return (version.step_size or self.tree.typical_step_size) if version.step_digest else 0
+        return (version.step_size or self._implied_step_size) if version.step_digest else 0
 
     def _send_heads(self, clinic: str, heads: list[Head]) -> None:
         if heads:

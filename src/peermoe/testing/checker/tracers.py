@@ -26,9 +26,7 @@ def get_level_count(encoding: str) -> int | None:
     if encoding == "float32":
         return None
     # Under lowrank, API contributions and their part of a step are int4.
-    if not (
-        match := re.fullmatch(r"int([2-8])", "int4" if encoding in ("lowrank", "coordinates") else encoding)
-    ):
+    if not (match := re.fullmatch(r"int([2-8])", "int4" if encoding == "lowrank" else encoding)):
         raise InputError(f"The checker has no error bound for the encoding {encoding!r}")
     return (1 << (int(match[1]) - 1)) - 1
 

@@ -8,9 +8,14 @@ import numpy as np
 
 from peermoe.blobs.blocks import Blocks, encode_blocks
 from peermoe.blobs.codec import ENCODINGS, read_encoding
-from peermoe.blobs.directions import MatrixSum, Truncation, measure_square_sums, project_sum
-from peermoe.blobs.factors import QuantisedFactors, apply_factors, stack_factors
-from peermoe.blobs.sections import MAX_RANK, EncodedFactors, Matrix, encode_factors
+from peermoe.migrations.released_encoding.directions import (
+    MatrixSum,
+    Truncation,
+    measure_square_sums,
+    project_sum,
+)
+from peermoe.migrations.released_encoding.factors import QuantisedFactors, apply_factors, stack_factors
+from peermoe.migrations.released_encoding.sections import MAX_RANK, EncodedFactors, Matrix, encode_factors
 from peermoe.model.protocol import Vector
 
 _DENSE_ENCODINGS: Final = ENCODINGS["int8"], ENCODINGS["int16"]
@@ -128,7 +133,7 @@ def _factorise_sum(
         square_sum = _measure_square_sum(matrix, matrix.multiply_terms(total))
         step_square_sum = max(step_square_sum, _MIN_STEP_SHARE * square_sum)
         indices = _TRUNCATION.select_directions(projection.square_sums, square_sum, step_square_sum)
-        if (quantised := projection.quantise_directions(indices, is_packed=False)) is None:
+        if (quantised := projection.quantise_directions(indices)) is None:
             factors = encode_factors(stack_factors(terms)) if terms else None
             return StoredMatrix(None, factors, None, float(projection.square_sums.max(initial=0.0)))
         terms.append(quantised)

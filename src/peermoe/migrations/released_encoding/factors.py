@@ -9,7 +9,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.blobs.exact_products import Doubles, find_units, round_for_product
+from peermoe.migrations.released_encoding.exact_products import Doubles, find_units, round_for_product
 from peermoe.model.protocol import Vector
 
 MAX_BYTE_CODE, MAX_NIBBLE_CODE = 127, 7
@@ -17,14 +17,6 @@ MAX_BYTE_CODE, MAX_NIBBLE_CODE = 127, 7
 TILE_LENGTH: Final = 1 << 17
 _MIN_TILE_HEIGHT: Final = 32
 _MAX_BATCH_RANK, _BATCH_WIDTH = 512, 680
-
-# The squared error of each 8-bit magnitude under each candidate step size of the 4-bit codes.
-_MAGNITUDES: Final = np.arange(256, dtype=np.int64)
-_STEP_SIZES: Final = np.array([8, 10, 12, 14, 17, 20, 23, 27, 31, 36], np.int64)[:, None]
-_STEP_ERRORS: Final = (
-    _MAGNITUDES
-    - _STEP_SIZES * np.minimum((2 * _MAGNITUDES + _STEP_SIZES) // (2 * _STEP_SIZES), MAX_NIBBLE_CODE)
-) ** 2
 
 
 class QuantisedFactors(NamedTuple):
@@ -80,15 +72,6 @@ class QuantisedFactors(NamedTuple):
         codes: NDArray[np.int8] = nibbles.view(np.int8)
         codes -= MAX_NIBBLE_CODE
         return codes
-
-    def measure_square_sum(self, long_length: int) -> float:
-        short, long = self.decode_short(), self.decode_long(long_length)
-        return float(((short @ short.T) * (long @ long.T)).sum())
-
-
-def count_bytes_per_rank(shape: tuple[int, int]) -> int:
-    """With 4-bit long codes."""
-    return 4 + min(shape) + (max(shape) + 1) // 2
 
 
 def iterate_column_ranges(long_length: int, width: int) -> Iterator[slice]:
@@ -151,25 +134,11 @@ def quantise_rows(rows: Vector | Doubles) -> tuple[NDArray[np.int8], Doubles]:
     return np.rint(codes, out=codes).astype(np.int8), units[:, 0].astype(np.float64)
 
 
-def quantise_factors(basis: Doubles, long: Vector, is_packed: bool) -> QuantisedFactors:
+def quantise_factors(basis: Doubles, long: Vector) -> QuantisedFactors:
     """Quantise `basis.T @ long`."""
     short_codes, short_units = quantise_rows(basis)
-    long_codes, long_units = _pack_rows(long) if is_packed else quantise_rows(long)
+    long_codes, long_units = quantise_rows(long)
     return QuantisedFactors((long_units * short_units).astype(np.float32), short_codes, long_codes)
-
-
-def _pack_rows(rows: Vector) -> tuple[NDArray[np.uint8], Doubles]:
-    """Return 4-bit codes, with the step size and scale of least squared error in each row."""
-    units = find_units(rows, 255)
-    fine_codes = np.rint(rows / units)
-    counts = np.array([np.bincount(row, minlength=256) for row in np.abs(fine_codes).astype(np.intp)])
-    step_sizes = _STEP_SIZES[(counts @ _STEP_ERRORS.T).argmin(axis=1)]
-    codes = np.rint(fine_codes / step_sizes.astype(np.float32)).clip(-MAX_NIBBLE_CODE, MAX_NIBBLE_CODE)
-    levels = np.minimum(np.rint(_MAGNITUDES / step_sizes), MAX_NIBBLE_CODE).astype(np.int64)
-    gains = (counts * levels * _MAGNITUDES).sum(axis=1) / np.maximum((counts * levels**2).sum(axis=1), 1)
-    nibbles = np.full((len(codes), 2, (codes.shape[1] + 1) // 2), MAX_NIBBLE_CODE, np.uint8)
-    nibbles.reshape(len(codes), -1)[:, : codes.shape[1]] = codes + MAX_NIBBLE_CODE
-    return nibbles[:, 0] | nibbles[:, 1] * np.uint8(16), gains * units[:, 0]
 
 
 def _round_short(term: QuantisedFactors) -> Vector:

@@ -13,20 +13,15 @@ import msgspec
 import numpy as np
 
 from peermoe.blobs.codec import BLOCK_LENGTH, MAX_MAGNITUDE, count_blocks
-from peermoe.blobs.exact_products import Doubles
+from peermoe.migrations.released_encoding.exact_products import Doubles
 from peermoe.model.protocol import Vector
 
 _Order = Literal["C", "F"]
 
 # The quantisation step is at least the largest magnitude divided by this.
 _MAX_CODE: Final = 16383
-_MIN_STEP: Final = 2.0**-100
 _MIN_HEIGHT, _HEIGHT_RATIO = 16, 3
 _TILE_LENGTH: Final = 1 << 19
-_MAX_PREDICTOR_COUNT: Final = 256
-# The regression takes at most this many operations for each element of the matrix.
-_MAX_REGRESSION_COST: Final = 12
-_MAX_SAMPLED_COLUMN_COUNT: Final = 2048
 _MAX_COEFFICIENT_BIT_COUNT: Final = 24
 _MAX_BIT_COUNT: Final = 31
 
@@ -72,54 +67,6 @@ class TailMatrix(msgspec.Struct, frozen=True, array_like=True):
             tile += codes.astype(np.float32) * np.float32(coefficient * self.step)
 
 
-def encode_tail(matrix: Vector, step: float, is_low_rank: bool) -> TailMatrix | None:
-    """Return None for zeros. `matrix` has its shorter side first."""
-    if not (peak := float(max(matrix.max(), -matrix.min()))):
-        return None
-    step = float(np.float32(max(step, peak / _MAX_CODE, _MIN_STEP)))
-    blocks, residuals = _list_row_blocks(matrix, is_low_rank), []
-    order: _Order = "C" if matrix.flags.c_contiguous else "F"
-    regressions = list(_fit_regressions(matrix, step)) if is_low_rank else [Regression(0, 0, memoryview(b""))]
-    coefficients = list(map(Regression.decode_coefficients, regressions, blocks))
-    for tile in _iterate_tiles(matrix):
-        codes = _round_values(tile, step)
-        for rows, block_coefficients in zip(blocks, coefficients, strict=True):
-            residuals.append(_pack_integers(codes[rows] - _predict_rows(block_coefficients, codes), order))
-    return TailMatrix(step, regressions, residuals, order)
-
-
-def _fit_regressions(matrix: Vector, step: float) -> Iterator[Regression]:
-    """Gauss-Jordan elimination on the Gram matrix, elementwise because LAPACK's bits depend on the CPU."""
-    (row_count, column_count), pivot_count = matrix.shape, 0
-    max_count = min(_MAX_PREDICTOR_COUNT, row_count, math.isqrt(_MAX_REGRESSION_COST * column_count))
-    sample = matrix[:, :: math.ceil(column_count / _MAX_SAMPLED_COLUMN_COUNT)]
-    # The ridge is a fifth of the rounding noise's variance, and keeps every pivot positive.
-    ridge = sample.shape[1] / 64
-    gram, square_sums = ridge * np.eye(row_count, max_count), np.full(row_count, ridge)
-    for tile in _iterate_tiles(sample):
-        codes = _round_values(tile, step)
-        gram += codes @ codes[:max_count].T
-        square_sums += np.einsum("ij,ij->i", codes, codes)
-    residual_sums = square_sums.copy()
-    for rows in _list_row_blocks(matrix):
-        for pivot in range(pivot_count, pivot_count := min(rows.start, max_count)):
-            later_rows = gram[pivot + 1 :]
-            ratios = later_rows[:, pivot] / gram[pivot, pivot]
-            residual_sums[pivot + 1 :] -= ratios * later_rows[:, pivot]
-            later_rows -= ratios[:, None] * gram[pivot]
-            later_rows[:, pivot] = ratios
-        # With this precision, rounding the coefficients adds at most a twelfth to the residuals' variance.
-        variance = max(math.fsum(residual_sums[rows]) / (rows.stop - rows.start), ridge)
-        bit_count = int(math.sqrt(math.fsum(square_sums[:pivot_count]) / variance)).bit_length()
-        limit = 1 << _MAX_COEFFICIENT_BIT_COUNT
-        coefficients = np.rint(gram[rows, :pivot_count] * (1 << bit_count)).clip(-limit, limit)
-        yield Regression(pivot_count, bit_count, _pack_integers(coefficients))
-
-
-def _round_values(tile: Vector, step: float) -> Doubles:
-    return np.ascontiguousarray(np.rint(tile / np.float32(step)), np.float64)
-
-
 def _predict_rows(coefficients: Doubles, codes: Doubles) -> Doubles:
     predictions: Doubles = coefficients @ codes[: coefficients.shape[1]]
     return np.rint(predictions, out=predictions).clip(-_MAX_CODE, _MAX_CODE, out=predictions)
@@ -145,36 +92,12 @@ def _list_field_widths(bit_count: int) -> list[int]:
     return [8] * (bit_count // 8) + [width for width in (4, 2, 1) if bit_count & width]
 
 
-def _pack_integers(codes: Doubles, order: _Order = "C") -> memoryview:
-    """Rice coding of the zigzag values. A compressor's output would depend on its release.
+def _unpack_integers(packed: memoryview, shape: tuple[int, ...], order: _Order = "C") -> Doubles:
+    """Rice coding of the zigzag values.
 
     The fields are a byte for each block, which is 0 for zeros and else 1 + its count of low bits; the low
-    bits, by that count; and the other bits in unary. If all codes are zero, the result is empty.
+    bits, by that count; and the other bits in unary. If all codes are zero, `packed` is empty.
     """
-    signed = np.zeros(BLOCK_LENGTH * count_blocks(codes.size), np.int32)
-    signed[: codes.size].reshape(codes.shape, order=order)[...] = codes
-    zigzag = ((signed << 1) ^ (signed >> 31)).reshape(-1, BLOCK_LENGTH)
-    if not (is_stored := (sums := zigzag.sum(axis=1)) > 0).any():
-        return memoryview(b"")
-    # The count is the base-2 logarithm of the block's mean, so the unary codes average under 3 bits.
-    bit_counts = np.frexp(sums // (2 * BLOCK_LENGTH))[1]
-    fields = [(bit_counts + is_stored).astype(np.uint8)]
-    zigzag, bit_counts = zigzag[is_stored], bit_counts[is_stored]
-    for bit_count in np.unique(bit_counts).tolist():
-        blocks = zigzag[bit_counts == bit_count]
-        for width in _list_field_widths(bit_count):
-            # Bit field k of each byte holds the k-th contiguous part of the codes, which vectorises well.
-            parts = (blocks.astype(np.uint8) & np.uint8((1 << width) - 1)).reshape(8 // width, -1)
-            parts *= (1 << np.arange(0, 8, width, dtype=np.uint8))[:, None]
-            fields.append(np.bitwise_or.reduce(parts))
-            blocks >>= width
-    ends = np.cumsum((zigzag >> bit_counts[:, None]) + 1)
-    is_end = np.zeros(ends[-1] + 1, bool)
-    is_end[0] = is_end[ends] = True
-    return np.concatenate([*fields, np.packbits(is_end)]).data
-
-
-def _unpack_integers(packed: memoryview, shape: tuple[int, ...], order: _Order = "C") -> Doubles:
     if not (packed and (length := math.prod(shape))):
         return np.zeros(shape)
     data, block_count = np.frombuffer(packed, np.uint8), count_blocks(length)

@@ -1,7 +1,6 @@
 """Finds the strongest directions of a sum of matrices without forming it. Bit-reproducible."""
 
 import functools
-import math
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
@@ -9,19 +8,17 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from peermoe.blobs import factors
-from peermoe.blobs.exact_products import (
+from peermoe.migrations.released_encoding import factors
+from peermoe.migrations.released_encoding.exact_products import (
     Doubles,
     find_units,
     multiply_matrices,
     orthonormalise_rows,
     round_for_product,
 )
-from peermoe.blobs.factors import MAX_BYTE_CODE, TILE_LENGTH, QuantisedFactors
+from peermoe.migrations.released_encoding.factors import MAX_BYTE_CODE, TILE_LENGTH, QuantisedFactors
 from peermoe.model.protocol import Vector
 
-# Up to this length, the product with a dense matrix resolves a direction's elements to at least 3 bits.
-MAX_SHORT_LENGTH: Final = 1 << 14
 # The sum of this many products of 8-bit codes is exact in float32.
 _MAX_TILE_WIDTH, _MIN_TILE_WIDTH = 1024, 256
 # An iteration on the Gram matrix costs far less than a pass over the long factors.
@@ -67,10 +64,6 @@ class MatrixSum:
         self.terms.append(term)
         self.term_rank += term.rank
 
-    def count_term_bytes(self) -> int:
-        """With 4-bit long codes."""
-        return self.term_rank * factors.count_bytes_per_rank(self.shape)
-
 
 class Projection(NamedTuple):
     """The matrix `basis.T @ long`. `basis` is orthonormal, and `square_sums` has one per row of `long`."""
@@ -79,14 +72,10 @@ class Projection(NamedTuple):
     long: Vector
     square_sums: Doubles
 
-    def quantise_directions(self, indices: NDArray[np.intp], is_packed: bool) -> QuantisedFactors | None:
+    def quantise_directions(self, indices: NDArray[np.intp]) -> QuantisedFactors | None:
         if not len(indices):
             return None
-        return factors.quantise_factors(self.basis[indices], self.long[indices], is_packed)
-
-    def select_directions(self, truncation: Truncation) -> NDArray[np.intp]:
-        square_sum = math.fsum(self.square_sums)
-        return truncation.select_directions(self.square_sums, square_sum, square_sum)
+        return factors.quantise_factors(self.basis[indices], self.long[indices])
 
 
 class _Part(NamedTuple):
