@@ -85,11 +85,9 @@ def measure_norm_check(trial_count: int, length: int) -> None:
         ratios.append(np.array(norms) / masked.norm)
     honest, understated = np.array(ratios).T
     print(
-        f"An honest norm is raised in {np.mean(honest > 1):.2%} of the trials, by at most {honest.max():.2f} x."
+        f"An honest norm is raised in {np.mean(honest > 1):.2%} of trials, by at most {honest.max():.2f} x."
     )
-    print(
-        f"One declared 2.5 times too small is recorded as {np.median(understated):.2f} of the truth (median)."
-    )
+    print(f"One declared 2.5 times too small counts as {np.median(understated):.2f} of the truth (median).")
 
 
 def main() -> None:

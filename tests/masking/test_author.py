@@ -27,10 +27,10 @@ class MaskingAuthor:
         keys = {name: (name + key_suffix).encode() for name in names}
         return self.core.step(Assignment(1, {0: [Peer(name, "") for name in names]}, keys=keys), 0.0)
 
-    def send_holders(self, names):
+    def send_holders(self, names, **fields):
         keys = {name: name.encode() for name in names}
         return self.core.step(
-            Holders(self.submission.declaration, [Peer(name, "") for name in names], keys=keys), 0.0
+            Holders(self.submission.declaration, [Peer(name, "") for name in names], keys=keys, **fields), 0.0
         )
 
     def finish_masking(self, effect):
@@ -96,3 +96,18 @@ def test_an_authors_stored_copy_has_its_declaration_and_all_seeds():
         metadata = encode_own_copy(declaration, own_seeds)
         assert read_own_copy(metadata).declaration == declaration
         assert read_key_share(metadata).seeds == own_seeds
+
+
+def test_two_holders_with_one_share_get_different_ones_if_the_others_refuse():
+    node = create_uploaded_author()
+    node.core.step(author.Uploaded(node.submission, 2, ["a", "d"]), 0.0)
+    (effect,) = node.send_holders("abcd")
+    assert list(effect.holder_keys) == list("adbc")
+
+
+def test_a_running_upload_is_masked_again_only_if_it_cannot_be_saved():
+    node = MaskingAuthor("abcd")
+    node.finish_masking(node.first_effects[0])
+    assert node.send_holders("abde") == []
+    (effect,) = node.send_holders("abde", lacks_shares=True)
+    assert list(effect.holder_keys) == list("abde")

@@ -257,7 +257,7 @@ class Author:
         holders = await place_blobs(self._context.exchange, {submission.pin: offer}, submission.candidates, 2)
         if len(holders) >= 2:
             reach_crash_point("author.after_upload")
-        self.handle_event(core.Uploaded(submission, len(holders)))
+        self.handle_event(core.Uploaded(submission, len(holders), holders))
 
 
 def _create_offer(submission: Submission, data: bytes | memoryview) -> Offer:

@@ -513,6 +513,8 @@ class Holders(_Message, frozen=True, omit_defaults=True):
     number: int = 0
     # As in `Assignment`.
     keys: dict[str, PublicKey] = {}
+    # The live clinics for which the contribution is masked cannot save it, so its upload need not end.
+    lacks_shares: bool = False
 
 
 class Receipt(_Message, frozen=True, gc=False, omit_defaults=True):

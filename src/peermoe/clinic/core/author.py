@@ -75,6 +75,8 @@ class Submission:
     candidates: Sequence[Peer] = ()
     # The latest assignment during the running upload, which has no lost holder.
     retry_candidates: Sequence[Peer] = ()
+    # Those that have confirmed its last upload.
+    holder_names: Sequence[str] = ()
     started_at: float = 0.0
     due_at: float = math.inf
     open_request_count: int = 0
@@ -118,6 +120,7 @@ class Fsynced(NamedTuple):
 class Uploaded(NamedTuple):
     submission: Submission
     holder_count: int
+    holder_names: Sequence[str] = ()
 
 
 class RequestOpened(NamedTuple):
@@ -240,7 +243,8 @@ class AuthorCore:
                 self._handle_masked(submission, result)
             case Fsynced(submission, error):
                 self._handle_fsync(submission, error)
-            case Uploaded(submission, holder_count) if submission.outcome is None:
+            case Uploaded(submission, holder_count, holder_names) if submission.outcome is None:
+                submission.holder_names = holder_names
                 self._handle_upload(submission, holder_count)
             case RequestOpened(submission, after_refusal, is_repeat):
                 submission.acknowledged_sequences.add(after_refusal)
@@ -347,15 +351,7 @@ class AuthorCore:
         is_unknown = isinstance(message, Refusal) and message.code == "unknown_base"
         if isinstance(message, Holders):
             self._leave_history_queue(submission)
-            if submission.is_fsynced:
-                # The identity is unused, and this declaration has replaced the earlier ones.
-                self._release_replaced_copies(submission)
-            if submission.stage == Stage.MASKING:
-                submission.candidates = message.candidates
-            elif submission.stage != Stage.UPLOADING or self._lacks_two_shares(
-                submission, message.candidates
-            ):
-                self._start_upload(submission, message.candidates)
+            self._handle_holders(submission, message)
         elif message.code == "catching_up":
             if submission.stage == Stage.REQUESTING_HOLDERS:
                 self._wait_for_history(submission)
@@ -374,6 +370,24 @@ class AuthorCore:
             self._send_declaration(submission, is_urgent=True, needs_record=is_unknown)
         else:
             self._resolve_submission(submission, RefusalError(message.code, message.message))
+
+    def _handle_holders(self, submission: Submission, message: Holders) -> None:
+        candidates = message.candidates
+        if submission.is_fsynced:
+            # The identity is unused, and this declaration has replaced the earlier ones.
+            self._release_replaced_copies(submission)
+        stored = [peer for peer in candidates if peer.name in submission.holder_names]
+        if self._lacks_two_shares(submission, stored):
+            # The same upload would reach the same two holders again. In front, they get different shares.
+            candidates = sorted(candidates, key=lambda peer: peer not in stored)
+        if submission.stage == Stage.MASKING:
+            submission.candidates = candidates
+        elif (
+            submission.stage != Stage.UPLOADING
+            or message.lacks_shares
+            or self._lacks_two_shares(submission, candidates)
+        ):
+            self._start_upload(submission, candidates)
 
     def _wait_for_history(self, submission: Submission) -> None:
         """The queue rotates, because the coordinator may have copied the history that another base needs."""
@@ -450,7 +464,7 @@ class AuthorCore:
             submission.replaced_pins.append(submission.pin)
         submission.declaration, submission.pin = result, result.get_pin(submission.pin.clinic)
         submission.is_fsynced = submission.is_new = False
-        submission.retry_candidates = ()
+        submission.retry_candidates = submission.holder_names = ()
         self._start_upload(submission, submission.candidates)
 
     def _release_replaced_copies(self, submission: Submission) -> None:

@@ -18,6 +18,8 @@ from peermoe.ledger.records import ContributionRefused, ContributionSaved, forma
 from peermoe.ledger.seals import describe_masking_violation
 from peermoe.ledger.state import RuleViolationError
 from peermoe.masking.norms import verify_norm
+from peermoe.masking.shares import ALL_SEEDS, get_share_seeds
+from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
 
@@ -90,7 +92,7 @@ class SaveTracker:
                 self._save_contribution(reports, message)
             if pin not in declarations:
                 return
-        if message.needs_holders:
+        if message.needs_holders or self._lacks_shares(pin, declaration):
             self._send_holders(pin, message)
 
     def handle_held(self, clinic: str, held: Held) -> None:
@@ -204,8 +206,27 @@ class SaveTracker:
         is_masked = self._state.genesis.is_masked and not message.declaration.is_external
         keys = self._context.keys.take_new_keys(pin.clinic, candidates if is_masked else ())
         self._context.outbox.send_message(
-            pin.clinic, Holders(message.declaration, candidates, message.number, keys=keys)
+            pin.clinic,
+            Holders(
+                message.declaration,
+                candidates,
+                message.number,
+                keys,
+                self._lacks_shares(pin, message.declaration),
+            ),
         )
+
+    def _lacks_shares(self, pin: Pin, declaration: Declaration) -> bool:
+        """Whether a holder has failed whose share, in its failure domain, no substitute can replace."""
+        fleet, names = self._context.fleet, declaration.masking.key_holders if declaration.masking else ()
+        if fleet.absent_names.isdisjoint(names):
+            return False
+        keepers = {
+            name: get_share_seeds(index % SHARE_COUNT)
+            for index, name in enumerate(names)
+            if fleet.is_live(name)
+        }
+        return not survives_one_failure(fleet, keepers | {pin.clinic: ALL_SEEDS})
 
     def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger decides the declaration, now or from its history."""
