@@ -186,6 +186,17 @@ async def test_holders_answer_only_for_a_whole_authorised_and_concealing_batch(t
                 await peers.request_seed_sum(opener, node, "b")
 
 
+async def test_an_opener_removes_no_mask_for_an_unauthorised_batch(tmp_path, monkeypatch):
+    monkeypatch.setattr(mask_sums_module, "OPERATION_TIMEOUT_S", 0.01)
+    async with open_peers(tmp_path) as peers:
+        contributions = [await peers.upload_contribution(index, "ab") for index in range(3)]
+        batch = peers.create_batch(contributions, [1, 1, 1], is_authorised=False)
+        peers["b"].mask_sums.authorise_batch(compute_plan_hash(batch))
+        connection = await peers["b"].exchange.endpoint.connect_peer(peers["a"].peer)
+        with pytest.raises(RefusalError, match="not authorised"):
+            await connection.call_peer(Reduce(batch, Priority.MERGE), PartialSum)
+
+
 async def test_the_answer_of_one_of_several_responders_is_blinded(tmp_path):
     async with open_peers(tmp_path) as peers:
         contributions = [await peers.upload_contribution(*item) for item in enumerate(["abc", "cde", "cde"])]

@@ -1,6 +1,6 @@
 """Obtains the sum of a sealed batch's masks from the keepers of their seeds, and answers as one of them.
 
-A responder remembers no earlier answer. It answers only for a node that its coordinator has authorised, and
+A keeper remembers no earlier sum. It uses its seeds only for a node that its coordinator has authorised, and
 the ledger puts a contribution in one batch for good, so no restart or old disk permits a second sum.
 """
 
@@ -69,20 +69,15 @@ class MaskSums:
         return get_masked_shape(self._codec, node.terms[0].expert)
 
     async def serve_seed_sum(self, connection: Connection, request: SumSeeds) -> PartialSum | BulkData:
-        node, node_hash = request.node, compute_plan_hash(request.node)
-        if not await self._authorised.wait_until(
-            lambda: node_hash in self._authorised_hashes, OPERATION_TIMEOUT_S
-        ):
-            raise RefusalError("forbidden", "the coordinator has not authorised this batch")
-        clinics, multipliers = [term.clinic for term in node.terms], [term.multiplier for term in node.terms]
-        if node.batch is None or not is_batch_concealing(clinics, multipliers):
-            raise RefusalError("forbidden", "a batch needs three clinics of comparable weight")
-        keys, participants = node.batch.keys, [connection.identity.name, *request.responders]
+        node, participants = request.node, [connection.identity.name, *request.responders]
+        if not (node.batch and node.terms):
+            raise RefusalError("bad_request", "the node is not a batch")
+        keys, shape = node.batch.keys, self.get_shape(node)
         responder_keys = [keys.get(name, b"") for name in request.responders]
-        seeds, shape = self._select_seeds(node, participants), self.get_shape(node)
+        seeds = await self._obtain_seeds(node, participants)
 
         def compute_answer() -> Transfer:
-            context = node_hash + msgspec.msgpack.encode(participants)
+            context = compute_plan_hash(node) + msgspec.msgpack.encode(participants)
             answer = create_pad(self._key_pair, responder_keys, context, shape)
             answer.add_vector(_sum_masks(node, seeds, shape))
             return create_transfer(answer.encode_vector(), Priority.MERGE)
@@ -95,9 +90,10 @@ class MaskSums:
 
     async def obtain_mask_sum(self, node: SumNode) -> RingVector:
         """Return the weighted sum of all masks of the batch. Raises RefusalError."""
-        seeds, shape = self._select_seeds(node, None), self.get_shape(node)
+        shape = self.get_shape(node)
         foreign = asyncio.ensure_future(self._request_foreign_masks(node, shape))
         try:
+            seeds = await self._obtain_seeds(node, None)
             total = await self._worker.run_sized(2 * len(seeds) * shape.size, _sum_masks, node, seeds, shape)
             for answer in await foreign:
                 total.add_vector(answer)
@@ -105,7 +101,7 @@ class MaskSums:
         finally:
             discard_futures([foreign])
 
-    def _select_seeds(self, node: SumNode, participants: Sequence[str] | None) -> list[Seeds]:
+    async def _obtain_seeds(self, node: SumNode, participants: Sequence[str] | None) -> list[Seeds]:
         """Return the seeds whose masks this clinic adds, by term. Without `participants` it is the opener."""
         keepers = [term.get_keepers() for term in node.terms]
         try:
@@ -116,12 +112,26 @@ class MaskSums:
             )
         except ValueError as error:
             raise RefusalError("forbidden", str(error)) from error
+        if any(seed_sets):
+            # Any peer may ask for an opener's result, so an opener needs the authorisation too.
+            await self._check_authorisation(node)
         stored, selected = self._find_seeds({term.digest for term in node.terms}), []
         for term, seed_set in zip(node.terms, seed_sets, strict=True):
             selected.append(select_seeds(stored.get(term.digest, {}), seed_set))
             if create_seed_set(selected[-1]) != seed_set:
                 raise RefusalError(UNAVAILABLE_CODE, term.contribution_id)
         return selected
+
+    async def _check_authorisation(self, node: SumNode) -> None:
+        node_hash = compute_plan_hash(node)
+        if not await self._authorised.wait_until(
+            lambda: node_hash in self._authorised_hashes, OPERATION_TIMEOUT_S
+        ):
+            raise RefusalError("forbidden", "the coordinator has not authorised this batch")
+        if not is_batch_concealing(
+            [term.clinic for term in node.terms], [term.multiplier for term in node.terms]
+        ):
+            raise RefusalError("forbidden", "a batch needs three clinics of comparable weight")
 
     async def _request_foreign_masks(self, node: SumNode, shape: Shape) -> list[RingVector]:
         """Other responders are asked as well if the first ones are slow, and instead if one fails."""
