@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from peermoe.model.basis import create_basis
+from peermoe.model.basis import create_basis, get_generation
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import Factors, Matrix
 from peermoe.model.protocol import ModelSpec, Tensors, Vector
@@ -31,7 +31,13 @@ _ROUTED_DECAY: Final = np.float32(0.1)
 class _Velocity(NamedTuple):
     round_number: int
     update_count: float
+    generation: int
     values: Tensors
+
+    def precedes_velocity(self, other: "_Velocity") -> bool:
+        """A rollback lowers `update_count`, and the steps that it removed must not be continued."""
+        is_next = (self.round_number + 1, self.generation) == (other.round_number, other.generation)
+        return is_next and self.update_count <= other.update_count
 
 
 class LocalTraining:
@@ -54,7 +60,7 @@ class LocalTraining:
 
         A velocity has only its author's own steps, so no other contribution is applied again.
         """
-        bases = self._create_bases(GENERAL_EXPERT, self._options.general_rank)
+        bases = self._create_bases(GENERAL_EXPERT, general)
         changes = fine_tune_coordinates(
             self._composer.encoder,
             self._composer.compose_weights(general, None, self._uses_bfloat16),
@@ -64,11 +70,11 @@ class LocalTraining:
             self._options.learning_rate * _compute_rate_share(shared),
             generator,
         )
-        update_count, previous, values = float(shared["update_count"][0]), self._velocity, changes
-        # A rollback lowers `update_count`, and the steps that it removed must not be continued.
-        if previous and previous.round_number == round_number - 1 and previous.update_count <= update_count:
-            values = {name: _MOMENTUM * previous.values[name] + changes[name] for name in changes}
-        self._velocity = _Velocity(round_number, update_count, values)
+        velocity = _Velocity(round_number, float(shared["update_count"][0]), get_generation(general), changes)
+        if (previous := self._velocity) and previous.precedes_velocity(velocity):
+            values: Tensors = {name: _MOMENTUM * previous.values[name] + changes[name] for name in changes}
+            velocity = velocity._replace(values=values)
+        self._velocity, values = velocity, velocity.values
         return self._create_delta({name: changes[name] + _MOMENTUM * values[name] for name in changes}, bases)
 
     def train_routed(
@@ -80,7 +86,7 @@ class LocalTraining:
         generator: np.random.Generator,
     ) -> Delta:
         """`examples` has the whole model's head and offsets, so the expert fits what the others leave."""
-        bases = self._create_bases(expert, self._options.routed_rank)
+        bases = self._create_bases(expert, routed)
         coordinates = project_expert(routed, bases)
         names = *bases, HEAD_WEIGHT, HEAD_BIAS
         start = {name: np.multiply(coordinates[name], -_ROUTED_DECAY, dtype=np.float32) for name in names}
@@ -95,10 +101,11 @@ class LocalTraining:
         )
         return self._create_delta({name: start[name] + changes[name] for name in start}, bases)
 
-    def _create_bases(self, expert: int, rank: int) -> dict[str, Matrix]:
-        shapes, seed = self._spec.expert_shapes, self._spec.seed
+    def _create_bases(self, expert: int, weights: Expert) -> dict[str, Matrix]:
+        shapes, generation = self._spec.expert_shapes, get_generation(weights)
+        rank = self._options.general_rank if expert == GENERAL_EXPERT else self._options.routed_rank
         return {
-            name: create_basis(rank, shapes[name][1], seed, expert, name)
+            name: create_basis(rank, shapes[name][1], self._spec.seed, expert, name, generation)
             for name in self._composer.encoder.matrix_names
         }
 

@@ -11,7 +11,7 @@ import numpy as np
 from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
-from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
+from peermoe.model.protocol import SHARED, ModelSpec, Rank, Tensors, Trainer
 from peermoe.model.transformer import initial_head, share
 from peermoe.model.transformer.files import find_encoder_files
 from peermoe.model.transformer.options import (
@@ -35,6 +35,11 @@ _MAX_EXPERT_BYTES: Final = 256 << 20
 _MAX_BLEND_LABEL_COUNT: Final = 5
 # As many as the built-in model trains alone.
 _BLEND_DEFAULTS: Final = {"routed_experts_per_round": 7}
+# Its sizes with five labels. Fewer labels get more hash buckets.
+_BUILTIN_EXPERT_BYTES: Final = 61_440
+_BUILTIN_SHARED_WEIGHT_COUNT: Final = 20_480
+# In a smaller table, collisions hide the rarer words of real notes, which then count as unfamiliar.
+_FREQUENCY_TABLE_LENGTH: Final = 16_384
 
 
 def create_spec(
@@ -50,7 +55,7 @@ def create_spec(
         raise InputError(f"the expert size must be at most {_MAX_EXPERT_BYTES} bytes, got {expert_bytes}")
     label_count, is_blend = len(labels), len(labels) <= _MAX_BLEND_LABEL_COUNT
     parsed = parse_options({**(_BLEND_DEFAULTS if is_blend else {}), **(options or {})})
-    spec = builtin.create_spec(labels, None, seed, None, columns)
+    spec = builtin.create_spec(labels, _BUILTIN_EXPERT_BYTES if is_blend else None, seed, None, columns)
     files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
     source = parsed.encoder if files.revision else str(files.directory.resolve())
     parsed = msgspec.structs.replace(
@@ -62,8 +67,9 @@ def create_spec(
     encoder = Encoder(files, lambda layer_bytes: max(1, round(expert_bytes / layer_bytes)))
     # Both models of a blend read one table of term frequencies.
     bucket_count = spec.expert_shapes[BUILTIN_WEIGHTS][1] if is_blend else compute_bucket_count(label_count)
+    table_length = _BUILTIN_SHARED_WEIGHT_COUNT // label_count if is_blend else _FREQUENCY_TABLE_LENGTH
     shared_shapes = builtin.compute_shared_shapes(
-        label_count, parsed.create_input_options(), bucket_count, columns
+        label_count, builtin.Options(shared_bucket_count=table_length), bucket_count, columns
     )
     # Without a blend, the gate reads only the label count from the built-in model's classifier.
     shared_shapes |= {share.EVIDENCE: share.SHARES.shape} if is_blend else {"linear": (label_count, 1)}
@@ -74,6 +80,12 @@ def create_spec(
         name=MODEL_NAME,
         expert_shapes=encoder.shapes | head_shapes | {TERM_WEIGHTS: (label_count * bucket_count,)},
         shared_shapes=shared_shapes | initial_head.compute_shapes(label_count, encoder.width),
+        ranks=(
+            dict.fromkeys(encoder.matrix_names, Rank(1, parsed.general_rank)),
+            # A routed expert changes neither the layers' vectors nor the term model.
+            dict.fromkeys((*encoder.shapes, TERM_WEIGHTS), Rank(1, 0))
+            | dict.fromkeys(encoder.matrix_names, Rank(1, parsed.routed_rank)),
+        ),
         update_rank=max(parsed.general_rank, parsed.routed_rank),
         experts_per_round=1 + parsed.routed_experts_per_round,
         options=msgspec.structs.asdict(parsed),
