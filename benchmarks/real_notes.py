@@ -8,6 +8,7 @@ import csv
 import json
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -66,9 +67,12 @@ def swap_labels(dataset: Dataset, first: str, second: str) -> Dataset:
     return replace(dataset, clinics=clinics)
 
 
-def score_notes(clinics: Sequence[Clinic], predict: Callable[[Clinic], Predictions]) -> dict[str, float]:
+def score_notes(
+    clinics: Sequence[Clinic], predict: Callable[[Clinic], Predictions], thread_count: int = 1
+) -> dict[str, float]:
     clinics = sorted(clinics, key=lambda clinic: len(clinic.train_texts))
-    parts = [predict(clinic) for clinic in clinics]
+    with ThreadPoolExecutor(thread_count) as pool:
+        parts = list(pool.map(predict, clinics))
     predictions = concatenate_predictions(parts, parts[0].probabilities.shape[1])
     labels = np.concatenate([clinic.test_labels for clinic in clinics])
     probabilities, predicted = predictions.probabilities, predictions.label_indices
@@ -104,7 +108,9 @@ def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedN
         result["lineages"] = sum(map(len, network.lineages.values()))
         if is_scored:
             result |= score_notes(
-                dataset.scored_clinics, lambda c: network.answer_texts(c.name, c.test_texts)
+                dataset.scored_clinics,
+                lambda c: network.answer_texts(c.name, c.test_texts),
+                arguments.threads,
             )
         if EVIDENCE in network.shared:
             result["builtin_share"] = round(float(get_builtin_share(network.shared)), 2)
@@ -122,7 +128,7 @@ def score_general_expert(network: SimulatedNetwork, clinics: Sequence[Clinic]) -
         trainer.personalise_model(network.round_number, network.shared, experts.get)
         return predict_labels(trainer, network.shared, experts, clinic)
 
-    return score_notes(clinics, predict_notes)
+    return score_notes(clinics, predict_notes, network.settings.thread_count)
 
 
 def create_parser() -> argparse.ArgumentParser:

@@ -19,7 +19,7 @@ from peermoe.model.protocol import ModelSpec, Signature, Vector
 _MIN_NOTE_COUNT_OPTION: Final = "min_signature_note_count"
 _DEFAULT_MIN_NOTE_COUNT: Final = 3
 # Longer signatures would make the profiles, which every clinic receives, too large.
-_MAX_DIMENSION: Final = 8
+_MAX_DIMENSION: Final = 16
 # Pulls a group's mean to the network's, in notes.
 _PRIOR_WEIGHT: Final = 10.0
 _MIN_DEVIATION: Final = 0.01

@@ -13,6 +13,7 @@ from peermoe.model.basis import create_basis
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.transformer import share
+from peermoe.model.transformer.cohort import COHORT_EXPERT
 from peermoe.simulation import exact
 from peermoe.simulation.network import Settings, SimulatedNetwork
 from tests.support.tiny_encoder import write_tiny_encoder
@@ -120,12 +121,35 @@ def test_initial_head_classifies_before_any_training_and_stays_fixed(network, en
 
 def test_contributions_are_coordinates_on_each_experts_public_basis(network):
     deltas = train_round(create_trainer(network, NOTES * 5), 9, network.shared, network.export_experts())
+    cohort = deltas.pop(COHORT_EXPERT)
+    assert {name for name, change in cohort.items() if change.any()} == {"output_weight", "output_bias"}
     assert len(deltas) == 5
     for expert, delta in deltas.items():
         assert np.array_equal(delta[MATRIX].right, create_basis(2 if expert else 16, 64, 0, expert, MATRIX))
         assert delta[MATRIX].left.any()
         assert delta["terms"].any() == (expert == 0)
-        UpdateCodec(network.model.spec, "lowrank").encode_delta(delta)
+        codec = UpdateCodec(network.model.spec, "coordinates")
+        decoded = codec.layout.split_vector(codec.decode_update(codec.encode_delta(delta, expert)))
+        for name, change in delta.items():
+            dense = change.left @ change.right if isinstance(change, Factors) else change
+            assert np.abs(decoded[name] - dense).max() <= 0.02 * np.abs(dense).max() + 1e-4
+
+
+def test_cohort_expert_learns_a_practice_that_spans_all_topics(network):
+    trainer = create_trainer(network, [(text, (1, 0, 2)[label]) for text, label in NOTES] * 3)
+    experts, texts = network.export_experts(), [text for text, _ in NOTES]
+    # The prior of so small a network would allow no such change.
+    shared = {**network.shared, "note_counts": 100 * network.shared["note_counts"]}
+    initial = experts[COHORT_EXPERT]
+    for round_number in range(20):
+        (update,) = trainer.train_experts(round_number, shared, [COHORT_EXPERT], experts.get)
+        experts[COHORT_EXPERT] = {name: experts[COHORT_EXPERT][name] + update.delta[name] for name in initial}
+    expected = [(1, 0, 2)[label] for _, label in NOTES]
+    assert np.mean(predict_texts(trainer, texts, shared, experts).argmax(axis=1) == expected) > 0.7
+    assert all(COHORT_EXPERT == route[1] for route in trainer.route_texts(texts, shared).experts)
+    trainer.personalise_model(1, shared, experts.get)
+    own, root = (trainer.score_expert(COHORT_EXPERT, shared, w) for w in (experts[COHORT_EXPERT], initial))
+    assert own.loss_sum < root.loss_sum
 
 
 def test_general_expert_does_not_depend_on_the_routed_ones(network, encoder_directory):

@@ -6,8 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.aggregator import BuiltinAggregator
+from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.protocol import ModelSpec, Shapes, Tensors, UpdateSummary
 from peermoe.model.transformer import initial_head, share
+from peermoe.model.transformer.cohort import COHORT_EXPERT
 from peermoe.model.transformer.options import read_options
 
 
@@ -39,4 +41,9 @@ class TransformerAggregator(BuiltinAggregator):
         tensors = {**super().apply_sums(round_number, shared, summaries, sums), **initial_head.fit_head(sums)}
         if share.EVIDENCE in shared:
             tensors[share.EVIDENCE] = (shared[share.EVIDENCE] + sums[share.EVIDENCE]) / np.float32(2)
+        else:
+            # No note is routed to a prototype of zeros, and a new topic replaces only a little used expert.
+            prototypes, counts = (tensors[name].copy() for name in ("prototypes", "note_counts"))
+            prototypes[COHORT_EXPERT], counts[COHORT_EXPERT] = 0, counts[GENERAL_EXPERT]
+            tensors |= {"prototypes": prototypes, "note_counts": counts}
         return tensors

@@ -9,14 +9,14 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.protocol import ExpertLoader, Tensors, Vector
 from peermoe.model.transformer import initial_head
+from peermoe.model.transformer.cohort import list_common_experts
 from peermoe.model.transformer.encoder import States
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
 from peermoe.model.transformer.terms import TermDesign
 from peermoe.model.transformer.weights import Expert, WeightComposer
 
 # Both models are fitted to the labels alone, and so make different errors.
-_ENCODER_SHARE: Final = np.float32(0.6)
-_TERM_SHARE: Final = np.float32(0.45)
+_SHARE: Final = np.float32(0.5)
 
 
 def compose_encoder_head(design: TermDesign, shared: Tensors, general: Expert) -> tuple[Vector, Vector]:
@@ -30,12 +30,16 @@ def compose_encoder_head(design: TermDesign, shared: Tensors, general: Expert) -
 
 
 def compose_head(
-    design: TermDesign, shared: Tensors, general: Expert, routed: Expert | None
+    design: TermDesign, shared: Tensors, load_expert: ExpertLoader, *routes: int
 ) -> tuple[Vector, Vector]:
-    """Like `compose_encoder_head`, for the whole model."""
-    head, offsets = (_ENCODER_SHARE * part for part in compose_encoder_head(design, shared, general))
-    offsets += _TERM_SHARE * design.multiply_weights(general[TERM_WEIGHTS])
-    return (head + routed[HEAD_WEIGHT], offsets + routed[HEAD_BIAS][:, None]) if routed else (head, offsets)
+    """Like `compose_encoder_head`, for the experts that every note reads and those of `routes`."""
+    general, *others = map(load_expert, (*list_common_experts(shared), *routes))
+    head, offsets = (_SHARE * part for part in compose_encoder_head(design, shared, general))
+    offsets += _SHARE * design.multiply_weights(general[TERM_WEIGHTS])
+    for other in others:
+        head += other[HEAD_WEIGHT]
+        offsets += other[HEAD_BIAS][:, None]
+    return head, offsets
 
 
 def compute_logits(
@@ -51,7 +55,8 @@ def compute_logits(
     experts = {expert: load_expert(expert) for expert in {GENERAL_EXPERT, *routes.tolist()}}
     features = composer.compute_features(states, routes, experts, uses_bfloat16)
     features -= shared[initial_head.FEATURE_MEAN]
-    head, logits = compose_head(design, shared, experts.pop(GENERAL_EXPERT), None)
+    head, logits = compose_head(design, shared, load_expert)
+    del experts[GENERAL_EXPERT]
     for expert, routed in experts.items():
         rows = np.flatnonzero(routes == expert)
         logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]

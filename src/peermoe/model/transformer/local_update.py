@@ -6,9 +6,11 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from peermoe.model.basis import create_basis, get_generation
+from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import Factors, Matrix
 from peermoe.model.protocol import ModelSpec, Tensors, Vector
+from peermoe.model.transformer.cohort import compute_head_step
 from peermoe.model.transformer.fine_tuning import Examples, fine_tune_coordinates, project_expert
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, read_options
 from peermoe.model.transformer.weights import Expert, WeightComposer
@@ -100,6 +102,15 @@ class LocalTraining:
             generator,
         )
         return self._create_delta({name: start[name] + changes[name] for name in start}, bases)
+
+    def train_cohort(
+        self, logits: Vector, features: Vector, labels: Indices, weights: Expert, shared: Tensors
+    ) -> Delta:
+        step, rate = (
+            compute_head_step(logits, features, labels, weights, shared),
+            _compute_rate_share(shared) ** 0.5,
+        )
+        return self._create_delta({name: values * np.float32(rate) for name, values in step.items()}, {})
 
     def _create_bases(self, expert: int, weights: Expert) -> dict[str, Matrix]:
         shapes, generation = self._spec.expert_shapes, get_generation(weights)

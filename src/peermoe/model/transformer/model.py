@@ -75,19 +75,17 @@ def create_spec(
     shared_shapes |= {share.EVIDENCE: share.SHARES.shape} if is_blend else {"linear": (label_count, 1)}
     head_shapes = {HEAD_WEIGHT: (label_count, encoder.width), HEAD_BIAS: (label_count,)}
     head_shapes |= spec.expert_shapes if is_blend else {}
+    general_ranks = dict.fromkeys(encoder.matrix_names, Rank(1, parsed.general_rank))
+    head_ranks = dict.fromkeys((*encoder.shapes, TERM_WEIGHTS), Rank(1, 0))
+    routed_ranks = head_ranks | dict.fromkeys(encoder.matrix_names, Rank(1, parsed.routed_rank))
     return msgspec.structs.replace(
         spec,
         name=MODEL_NAME,
         expert_shapes=encoder.shapes | head_shapes | {TERM_WEIGHTS: (label_count * bucket_count,)},
         shared_shapes=shared_shapes | initial_head.compute_shapes(label_count, encoder.width),
-        ranks=(
-            dict.fromkeys(encoder.matrix_names, Rank(1, parsed.general_rank)),
-            # A routed expert changes neither the layers' vectors nor the term model.
-            dict.fromkeys((*encoder.shapes, TERM_WEIGHTS), Rank(1, 0))
-            | dict.fromkeys(encoder.matrix_names, Rank(1, parsed.routed_rank)),
-        ),
+        ranks=(general_ranks, routed_ranks) if is_blend else (general_ranks, head_ranks, routed_ranks),
         update_rank=max(parsed.general_rank, parsed.routed_rank),
-        experts_per_round=1 + parsed.routed_experts_per_round,
+        experts_per_round=(1 if is_blend else 2) + parsed.routed_experts_per_round,
         options=msgspec.structs.asdict(parsed),
     )
 

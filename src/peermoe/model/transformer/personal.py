@@ -12,11 +12,11 @@ from peermoe.model.neural.dense import DenseDesign
 from peermoe.model.protocol import Vector
 
 # Of the Gaussian priors. The head's is for centred features whose mean squared length is 1.
-_BIAS_PRECISION: Final = 2.0
-_HEAD_PRECISION: Final = 2.0
+_BIAS_PRECISION: Final = 3.0
+_HEAD_PRECISION: Final = 3.0
 # Further precision of `fit_bias`, per note.
 _TRAINING_BIAS_PRECISION: Final = 0.01
-_ITERATION_COUNT: Final = 8
+_ITERATION_COUNT: Final = 12
 
 
 class PersonalParts(NamedTuple):
@@ -51,6 +51,8 @@ def fit_parts(
 ) -> PersonalParts:
     """`logits` has shape (labels, notes), and `features` (notes, width)."""
     offsets = personal.fit_offsets(logits, labels, routes, is_ordered)
+    # The head's bias replaces it. With both, the prior would be too weak.
+    offsets[GENERAL_EXPERT] = 0
     mean = features.mean(axis=0)
     scale = np.float32(1 / max(np.linalg.norm(features - mean) / len(features) ** 0.5, 1e-3))
     inputs = np.vstack([scale * (features - mean).T, np.ones(len(labels), np.float32)])
@@ -64,5 +66,5 @@ def fit_parts(
         _ITERATION_COUNT,
     )
     head = scale * weights[:, :-1]
-    offsets[GENERAL_EXPERT] += weights[:, -1] - head @ mean
+    offsets[GENERAL_EXPERT] = weights[:, -1] - head @ mean
     return PersonalParts(offsets, head)

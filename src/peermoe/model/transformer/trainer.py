@@ -3,8 +3,10 @@
 import copy
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Final, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -38,6 +40,7 @@ from peermoe.model.protocol import (
 from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
 from peermoe.model.transformer import forward, initial_head, personal
 from peermoe.model.transformer.activations import ActivationCache
+from peermoe.model.transformer.cohort import COHORT_EXPERT, list_common_experts
 from peermoe.model.transformer.encoder import States, has_bfloat16_instructions
 from peermoe.model.transformer.fine_tuning import Examples
 from peermoe.model.transformer.local_update import LocalTraining
@@ -51,13 +54,17 @@ _ROUNDS_PER_PASS: Final = 8
 _MIN_GENERAL_NOTE_COUNT: Final = 16
 # Over all routed experts of a round.
 _MAX_ROUTED_NOTE_COUNT: Final = 64
-_MAX_PERSONAL_NOTE_COUNT: Final = 256
+_MAX_COHORT_NOTE_COUNT: Final = 64
+_MAX_PERSONAL_NOTE_COUNT: Final = 512
 # For the term model, the signatures and the shared update, none of which runs the encoder.
 _MAX_TERM_NOTE_COUNT: Final = 1024
 # The encoder's time grows with the length of the notes, so it gets fewer of those above this mean.
 _MAX_MEAN_CHARACTER_COUNT: Final = 300
 # The weight, in merges, of a clinic whose labels look unrelated to its notes.
 _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
+# A clinic's bias recurs in each topic's signature, and would outweigh the practices. Without any of it, the
+# matcher finds no groups. See journal/transformer-model.md.
+_SIGNATURE_BIAS_SHARE: Final = np.float32(0.5)
 # Notes per step of `precompute_round` and of a prediction.
 _STEP_LENGTH: Final = 64
 # It separates the exported personal tensors from those of the built-in model.
@@ -79,10 +86,11 @@ class TrainingNotes(NamedTuple):
 class TransformerBatch:
     routed: RoutedNotes
     texts: Sequence[str]
+    common_experts: tuple[int, ...]
 
-    @property
+    @cached_property
     def experts(self) -> Sequence[Sequence[int]]:
-        return self.routed.experts
+        return [[*self.common_experts, *experts[1:]] for experts in self.routed.experts]
 
     @property
     def ignored_cells(self) -> IgnoredCells:
@@ -95,14 +103,15 @@ class TransformerTrainer(SamplingTrainer):
         self._options = options = read_options(spec)
         self._input_options = options.create_input_options()
         # It parses, routes and checks notes as in the other shipped models. Only a blend trains it.
-        self._builtin = BuiltinTrainer(spec, clinic, self._input_options)
+        builtin_spec = msgspec.structs.replace(spec, experts_per_round=1 + options.routed_experts_per_round)
+        self._builtin = BuiltinTrainer(builtin_spec, clinic, self._input_options)
         self._uses_bfloat16 = options.bfloat16 and has_bfloat16_instructions()
         self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
         self._training = LocalTraining(spec, composer, self._uses_bfloat16)
         self._personal = personal.create_zero_parts(*spec.expert_shapes[HEAD_WEIGHT])
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         # As at the last `personalise_model`, for `score_expert`.
-        self._general: Expert | None = None
+        self._common_experts: dict[int, Expert] = {}
         self.batch_length = _MAX_TERM_NOTE_COUNT
         self.set_notes([], [])
 
@@ -140,7 +149,8 @@ class TransformerTrainer(SamplingTrainer):
         return trainer
 
     def count_usage(self, shared: Tensors) -> dict[int, int]:
-        return self._builtin.count_usage(shared)
+        usage = self._builtin.count_usage(shared)
+        return usage and usage | dict.fromkeys(list_common_experts(shared), usage[GENERAL_EXPERT])
 
     def list_incompatible_columns(self, shared: Tensors) -> list[str]:
         return self._builtin.list_incompatible_columns(shared)
@@ -158,13 +168,16 @@ class TransformerTrainer(SamplingTrainer):
         """Return the notes on which the expert's layers train in this round: none, or `min_note_count`."""
         parsed, min_count = notes.parsed, self._options.min_note_count
         is_trained = self._get_training_mask(parsed, shared)
-        if expert == GENERAL_EXPERT:
+        if expert != GENERAL_EXPERT:
+            is_trained = is_trained & ~parsed.is_held_out
+        if expert in list_common_experts(shared):
             rows = self._create_generator("order").permutation(parsed.count)
             rows = rows[is_trained[rows]]
             count = max(len(rows) // _ROUNDS_PER_PASS, _MIN_GENERAL_NOTE_COUNT)
-            count = len(notes.limit_rows(rows, min(count, self._options.max_training_note_count), min_count))
+            max_count = _MAX_COHORT_NOTE_COUNT if expert else self._options.max_training_note_count
+            count = len(notes.limit_rows(rows, min(count, max_count), min_count))
             return np.roll(rows, -round_number * count)[: count * (len(rows) >= min_count)]
-        rows = np.flatnonzero(is_trained & ~parsed.is_held_out)
+        rows = np.flatnonzero(is_trained)
         rows = self._create_generator(round_number, "rows", expert).permutation(rows)
         # Other clinics' saved work may wait for this author, so other topics' notes make up the minimum.
         is_other = parsed.get_routed(shared).routes[rows] != expert
@@ -187,7 +200,10 @@ class TransformerTrainer(SamplingTrainer):
     # Training
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        selected = self._list_rows(round_number, shared, self._select_builtin_experts(round_number, shared))
+        experts = set(self._select_builtin_experts(round_number, shared))
+        if self._options.routed_experts_per_round and shared["update_count"][0] >= GATE_UPDATE_COUNT:
+            experts.add(COHORT_EXPERT)
+        selected = self._list_rows(round_number, shared, sorted(experts))
         return {expert: len(rows) for expert, rows in selected.items()}
 
     def _select_builtin_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
@@ -231,10 +247,15 @@ class TransformerTrainer(SamplingTrainer):
                 delta[TERM_WEIGHTS] = compute_term_delta(
                     term_design, labels[term_rows], general[TERM_WEIGHTS], shared
                 )
+            elif expert in list_common_experts(shared):
+                logits, features = self._compute_training_logits(rows, shared, load_expert)
+                delta = self._training.train_cohort(
+                    logits + bias, features, labels[rows], load_expert(expert), shared
+                )
             else:
-                head, offsets = forward.compose_head(design, shared, general, routed := load_expert(expert))
+                head, offsets = forward.compose_head(design, shared, load_expert, expert)
                 examples = Examples(states, labels[rows], offsets + bias, head, feature_mean)
-                delta = self._training.train_routed(expert, general, routed, examples, generator)
+                delta = self._training.train_routed(expert, general, load_expert(expert), examples, generator)
             yield ExpertUpdate(expert, delta, max(1, round(weight * len(rows))))
 
     def train_shared(
@@ -257,7 +278,7 @@ class TransformerTrainer(SamplingTrainer):
         return initial_head.sum_features(features, self._notes.parsed.labels[rows], len(self._spec.labels))
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
-        self._general = load_expert(GENERAL_EXPERT)
+        self._common_experts = {expert: load_expert(expert) for expert in list_common_experts(shared)}
         self._builtin.list_incompatible_columns(shared)
         if self._options.personalise and len(rows := self._select_personal_rows(self._notes)):
             parsed = self._notes.parsed
@@ -290,32 +311,50 @@ class TransformerTrainer(SamplingTrainer):
         logits = create_design(routed, rows, shared).multiply_weights(
             load_expert(GENERAL_EXPERT)[TERM_WEIGHTS]
         )
+        logits += _SIGNATURE_BIAS_SHARE * personal.fit_bias(logits, parsed.labels[rows])
         residuals = compute_residuals(compute_probabilities(logits), parsed.labels[rows]).T
         inputs = gate.compute_gate_inputs(parsed.features.words.select_rows(rows), shared)
         routes = routed.routes[rows]
         sums = [
             gate.sum_by_route(values, routes) for values in (inputs, residuals @ compute_scaled_basis(shared))
         ]
+        counts = count_routes(routes)
+        counts[COHORT_EXPERT] = len(rows)
+        for total in sums:
+            total[COHORT_EXPERT] = total.sum(axis=0)
         return {
             expert: Signature(count, *((total[expert] / count).astype("<f2").tobytes() for total in sums))
-            for expert, count in enumerate(count_routes(routes).tolist())
+            for expert, count in enumerate(counts.tolist())
             if count and expert != GENERAL_EXPERT
         }
 
     def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
         """Without an earlier `personalise_model`, no note is scored."""
-        parsed, general = self._notes.parsed, self._general
-        rows = np.flatnonzero(parsed.is_held_out & (parsed.get_routed(shared).routes == expert))
-        if general is None or not len(rows):
+        parsed, routes = self._notes.parsed, self._notes.parsed.get_routed(shared).routes
+        rows = np.flatnonzero(parsed.is_held_out & ((routes == expert) | (expert == COHORT_EXPERT)))
+        if not (
+            self._common_experts and len(rows := self._notes.limit_rows(rows, _MAX_PERSONAL_NOTE_COUNT, 1))
+        ):
             return HeldOutScore(0, 0.0)
-        experts = {GENERAL_EXPERT: general, expert: weights}
-        logits, _ = self._compute_training_logits(rows, shared, experts.__getitem__)
+        logits, _ = forward.compute_logits(
+            self._composer,
+            self._load_states(self._notes, rows),
+            create_design(parsed.get_routed(shared), rows, shared),
+            np.where(routes[rows] == expert, expert, GENERAL_EXPERT),
+            shared,
+            (self._common_experts | {expert: weights}).__getitem__,
+            self._uses_bfloat16,
+        )
         return HeldOutScore(len(rows), float(compute_losses(logits, parsed.labels[rows]).sum()))
 
     # Prediction
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
-        return TransformerBatch(self._builtin.route_texts(texts, shared), list(map(join_words, texts)))
+        return TransformerBatch(
+            self._builtin.route_texts(texts, shared),
+            list(map(join_words, texts)),
+            list_common_experts(shared),
+        )
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, TransformerBatch)
@@ -370,7 +409,7 @@ class TransformerTrainer(SamplingTrainer):
             # `experts` has only those of the original notes.
             routed = replace(routed, routes=batch.routed.routes[[reading.row for reading in readings]])
             return self.predict_batch(
-                TransformerBatch(routed, [reading.text for reading in readings]), shared, experts
+                replace(batch, routed=routed, texts=[reading.text for reading in readings]), shared, experts
             )
 
         return self._builtin.score_other_readings(
