@@ -23,7 +23,6 @@ from peermoe.data.notes import read_notes
 from peermoe.matching import DEFAULT_STRATEGY
 from peermoe.model.prediction import ABSTAINED, Predictions, concatenate_predictions
 from peermoe.model.registry import create_spec
-from peermoe.model.transformer.share import EVIDENCE, get_builtin_share
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
 _VALIDATION_FRACTION = 0.2
@@ -112,8 +111,6 @@ def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedN
                 lambda c: network.answer_texts(c.name, c.test_texts),
                 arguments.threads,
             )
-        if EVIDENCE in network.shared:
-            result["builtin_share"] = round(float(get_builtin_share(network.shared)), 2)
         print(json.dumps(result), flush=True)
     return network
 

@@ -1,11 +1,13 @@
 """The product on a real cluster, scored through `/v1/predict` and `peermoe export`."""
 
+import contextlib
 import csv
 import json
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -46,15 +48,18 @@ def _wait_for_report(process: subprocess.Popen, path: Path, round_count: int, lo
         time.sleep(0.2)
 
 
+def predict_served_labels(dataset: Dataset, manifest: Manifest, clinic: Clinic) -> Predictions:
+    url = next(node.api_url for node in manifest.clinics if node.name == clinic.name)
+    api = NodeApi(url, manifest.token, False)
+    answer = api.request_json("POST", "/v1/predict", {"texts": clinic.test_texts})
+    return parse_rows(answer["predictions"], dataset.labels)
+
+
 def score_served_models(dataset: Dataset, manifest: Manifest) -> dict:
-    nodes = {node.name: NodeApi(node.api_url, manifest.token, False) for node in manifest.clinics}
-
-    def predict_online(clinic: Clinic) -> Predictions:
-        answer = nodes[clinic.name].request_json("POST", "/v1/predict", {"texts": clinic.test_texts})
-        return parse_rows(answer["predictions"], dataset.labels)
-
     with ThreadPoolExecutor(_CLIENT_COUNT) as pool:
-        futures = {clinic.name: pool.submit(predict_online, clinic) for clinic in dataset.scored_clinics}
+        futures = {
+            c.name: pool.submit(predict_served_labels, dataset, manifest, c) for c in dataset.scored_clinics
+        }
     return score_clinics(dataset.scored_clinics, lambda clinic: futures[clinic.name].result())
 
 
@@ -78,14 +83,16 @@ def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
     return score | {"shared": shared}
 
 
-def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fraction: float = 0.0) -> dict:
+@contextlib.contextmanager
+def train_cluster(dataset: Dataset, round_count: int, *options: str) -> Iterator[tuple[Path, dict]]:
+    """Yield the manifest's path and the report, while the trained cluster serves."""
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         write_training_notes(dataset, directory / "data")
         report_path, log_path = directory / "report.json", directory / "cluster.log"
         arguments = ["cluster", "up", "--data", directory / "data", "--state", directory / "state"]
         arguments += ["--rounds", str(round_count), "--keep-running", "--report", report_path]
-        arguments += ["--labels", ",".join(dataset.labels), "--paused-fraction", str(paused_fraction)]
+        arguments += ["--labels", ",".join(dataset.labels), *options]
         arguments += [f"--text-column={column}" for column in dataset.columns]
         with (
             log_path.open("w") as log,
@@ -93,7 +100,11 @@ def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fractio
         ):
             try:
                 _wait_for_report(process, report_path, round_count, log_path)
-                score = _score_cluster(dataset, directory / "state" / "cluster.json")
+                yield directory / "state" / "cluster.json", json.loads(report_path.read_text())
             finally:
                 process.terminate()
-        return score | {"report": json.loads(report_path.read_text())}
+
+
+def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fraction: float = 0.0) -> dict:
+    with train_cluster(dataset, round_count, "--paused-fraction", str(paused_fraction)) as (path, report):
+        return _score_cluster(dataset, path) | {"report": report}

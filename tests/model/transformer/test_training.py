@@ -146,7 +146,7 @@ def test_cohort_expert_learns_a_practice_that_spans_all_topics(network):
         experts[COHORT_EXPERT] = {name: experts[COHORT_EXPERT][name] + update.delta[name] for name in initial}
     expected = [(1, 0, 2)[label] for _, label in NOTES]
     assert np.mean(predict_texts(trainer, texts, shared, experts).argmax(axis=1) == expected) > 0.7
-    assert all(COHORT_EXPERT == route[1] for route in trainer.route_texts(texts, shared).experts)
+    assert all(route[1] == COHORT_EXPERT for route in trainer.route_texts(texts, shared).experts)
     trainer.personalise_model(1, shared, experts.get)
     own, root = (trainer.score_expert(COHORT_EXPERT, shared, w) for w in (experts[COHORT_EXPERT], initial))
     assert own.loss_sum < root.loss_sum
