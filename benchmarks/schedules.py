@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
+from tests.deterministic.domain_schedule import run_domain_schedule
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import EXPOSING_SEEDS, MUTATIONS, apply_mutation
 from tests.deterministic.operator_schedule import run_operator_schedule
@@ -31,6 +32,8 @@ def run_schedule(
         with apply_mutation(mutation):
             if kind == "ledger":
                 counts = run_ledger_schedule(seed)
+            elif kind == "domains":
+                counts = run_domain_schedule(seed)
             elif kind == "operator":
                 counts = run_operator_schedule(seed)
             else:
@@ -82,6 +85,7 @@ def main() -> None:
     parser.add_argument("--ledger", type=int, default=0, help="the number of ledger schedules")
     parser.add_argument("--system", type=int, default=0, help="the number of whole-system schedules")
     parser.add_argument("--operator", type=int, default=0, help="the number of those with operator commands")
+    parser.add_argument("--domains", type=int, default=0, help="the number of those that lose whole domains")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument(
         "--faults",
@@ -98,8 +102,8 @@ def main() -> None:
         "--mutations", nargs="+", choices=["all", *MUTATIONS], help="bugs to introduce in turn"
     )
     arguments = parser.parse_args()
-    if not (arguments.ledger or arguments.system or arguments.operator):
-        parser.error("give --ledger, --system or --operator")
+    if not (arguments.ledger or arguments.system or arguments.operator or arguments.domains):
+        parser.error("give --ledger, --system, --operator or --domains")
     if os.environ.get("PYTHONHASHSEED") != "0":
         # The product iterates over sets of names, whose order is part of a schedule.
         os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
@@ -107,7 +111,7 @@ def main() -> None:
     runs = (
         [(MUTATIONS[name].kind, name) for name in mutations]
         if mutations
-        else [("ledger", None), ("system", None), ("operator", None)]
+        else [("ledger", None), ("system", None), ("operator", None), ("domains", None)]
     )
     is_passed = True
     for kind, mutation in runs:

@@ -17,7 +17,7 @@ from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 COORDINATOR_NAMES = ("primary", "standby")
 
 
-def _create_credentials(role, name):
+def create_credentials(role, name):
     return Credentials(ca_file=Path(), certificate_file=Path(role, name), key_file=Path())
 
 
@@ -25,7 +25,7 @@ def _create_common_fields(role, name, directory):
     return {
         "state_directory": directory,
         "genesis_file": Path(),
-        "credentials": _create_credentials(role, name),
+        "credentials": create_credentials(role, name),
         "api": ApiConfig(port=1, token_file=Path()),
     }
 
@@ -117,7 +117,7 @@ class Clinic(Node):
             link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
             # Every expert in memory, one of them, or none.
             expert_memory_mb=world.random.choice((3000, 1.4, 0.3)) * expert_mb,
-            witness=witness and _create_credentials("witness", witness),
+            witness=witness and create_credentials("witness", witness),
         )
         super().__init__(world, name, config, genesis)
         # True from a disk loss or a revocation until everything that the clinic held has two holders again.

@@ -77,11 +77,13 @@ _MATRIX_ROW_COUNT = 256
 
 
 class SystemSchedule:
+    CLINIC_COUNTS, INBOUND_COUNT = (5, 6, 7), 5
+
     def __init__(self, seed, directory, clinic_allowance_bytes=None, checks_promises=True, variant="dense"):
         self.directory, self.variant = directory, VARIANTS[variant]
         self.world = world = World(seed)
         self.random = generator = world.random
-        names = [f"clinic-{index}" for index in range(generator.choice((5, 6, 7)))]
+        names = [f"clinic-{index}" for index in range(generator.choice(self.CLINIC_COUNTS))]
         witnesses = [f"witness-{index}" for index in range(generator.choice((3, 5)))]
         settings = ModelSettings(
             model="synthetic",
@@ -113,7 +115,7 @@ class SystemSchedule:
         self.matcher = RandomMatcher(generator, names, generator.choice((0.0, 0.5)))
         hosts = dict(zip(generator.sample(names, len(witnesses)), witnesses, strict=True))
         self.clinics = {
-            name: Clinic(world, name, directory, self.genesis, index < 5, hosts.get(name))
+            name: Clinic(world, name, directory, self.genesis, index < self.INBOUND_COUNT, hosts.get(name))
             for index, name in enumerate(names)
         }
         model, layout = load_model(self.genesis.model), ModelLayout(self.genesis.model)
@@ -157,7 +159,7 @@ class SystemSchedule:
     def list_nodes(self):
         return [node for node in (*self.clinics.values(), *self.coordinators) if node.process]
 
-    def run_faults(self, fault_names):
+    def run_faults(self, fault_names, started_at=0.0):
         generator, world = self.random, self.world
         # A few kinds of fault at a time reach deeper states than all kinds at once.
         fault_names = fault_names or generator.sample(FAULT_NAMES, generator.randint(2, 6))
@@ -166,13 +168,13 @@ class SystemSchedule:
         if generator.random() < 0.5 and set(fault_names) <= set(FAULT_NAMES):
             self.start_other_coordinator()
         self.advance_time(0.5)
-        while world.now < duration_s:
+        while world.now < started_at + duration_s:
             self.advance_time(generator.expovariate(1 / mean_gap_s))
             self.wait_for_step(generator.choice(STEP_NAMES))
             node = generator.choice(self.list_nodes())
             node.old_images.append(node.copy_disk())
             name = generator.choice(fault_names)
-            action = EXCLUSIVE_ACTIONS.get(name) or getattr(SystemSchedule, name)
+            action = EXCLUSIVE_ACTIONS.get(name) or getattr(type(self), name)
             if (detail := action(self)) is not None:
                 self.oracle.counts[name] += 1
                 self.trace.append(f"{world.now:.3f} s, sequence {len(self.oracle.records)}: {name} {detail}")
