@@ -77,6 +77,7 @@ def main() -> None:
     run, host, collect = map(commands.add_parser, ("run", "host", "collect"))
     run.add_argument("benchmark", choices=PRESETS)
     run.add_argument("--clinics", dest="clinic_count", type=int)
+    run.add_argument("--storage-peers", dest="storage_peer_count", type=int)
     run.add_argument("--rounds", dest="round_count", type=int, help="counted rounds, from the third on")
     run.add_argument("--gap", dest="gap_s", type=float, help="seconds from a close to the next opening")
     run.add_argument(

@@ -70,7 +70,7 @@ class Run:
     @cached_property
     def tiers(self) -> dict[str, list[str]]:
         """The clinics of each link tier, the slowest first."""
-        tiers, links = defaultdict(list), self.workload.links
+        tiers, links = defaultdict(list), {name: self.workload.links[name] for name in self.plan.list_links()}
         for name, link in sorted(links.items(), key=lambda item: (item[1].uplink_mbps, item[1].inbound)):
             tiers[f"{link.uplink_mbps:g}/{link.downlink_mbps:g} {'in' if link.inbound else 'out'}"].append(
                 name
@@ -132,7 +132,7 @@ class Run:
         )
         listed = _add_prediction_delays(all_listings, lambda time, _: time)
         if result := self.results.get(round_number):
-            for name in self.workload.links:
+            for name in self.plan.list_links():
                 clinic = result.clinics.get(name, ClinicResult(contribution_count=1))
                 if clinic.contribution_count:
                     # A clinic that was left out of a merge has waited for at least the whole round.

@@ -68,6 +68,7 @@ class _HostRun:
         self._plan, self._running, self._record = plan, running, record
         self._state_directory = state_directory
         self._manifest = running.cluster.manifest
+        self._clinics = [node for node in self._manifest.clinics if node.role == "clinic"]
         self._is_server_host = record.host == plan.server_host
         self._background_tasks: list[asyncio.Task[None]] = []
 
@@ -100,7 +101,7 @@ class _HostRun:
             self._role_faults = RoleFaults(
                 plan, self._running, self._coordinator, self._injector, record.faults, directory
             )
-            self._serving = ServingMonitor(plan, session, manifest.clinics, record.nodes)
+            self._serving = ServingMonitor(plan, session, self._clinics, record.nodes)
             self._start_task(self._serving.observe_clinics())
             self._start_task(monitor.sample_usage(self._running, record, directory))
             rounds = self._start_task(self._follow_rounds())
@@ -148,7 +149,7 @@ class _HostRun:
         if preset.is_counted(round_number) and not self._record.warm_up_emulator:
             self._record.warm_up_emulator = self._get_emulator_statistics()
         if round_number <= preset.last_round:
-            for node in self._manifest.clinics:
+            for node in self._clinics:
                 if node.name in self._record.nodes:
                     append_notes(self._state_directory, node.name, round_number)
             self._serving.select_sample(round_number)

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
 from typing import Final
@@ -22,6 +23,7 @@ from peermoe.testing.cluster.provision import lock_state_directory, provision_cl
 
 LOCAL_HOST: Final = "127.0.0.1"
 RELEASE_NAME: Final = "release"
+_DOMAINS: Final = ("north", "south", "west")
 _PLAN_NAME: Final = "plan.json"
 # Runs under the old release, whose initial weights and record format may differ from the working tree's.
 _RELEASE_GENESIS_SCRIPT: Final = """
@@ -51,11 +53,25 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_links(self) -> dict[str, Link]:
         links = assign_links(self.preset.link_profile, self.preset.clinic_count, self.seed)
-        return {f"clinic-{index:04d}": link for index, link in enumerate(links)}
+        # Each domain has a third of each tier. An earlier release has no domains.
+        ranked = sorted(
+            range(len(links)), key=lambda index: (-links[index].uplink_mbps, not links[index].inbound)
+        )
+        domains = {} if self.preset.release else dict(zip(ranked, cycle(_DOMAINS)))
+        return {
+            f"clinic-{index:04d}": replace(
+                link, inbound=link.inbound and not self.preset.storage_peer_count, domain=domains.get(index)
+            )
+            for index, link in enumerate(links)
+        }
+
+    def list_storage_links(self) -> dict[str, Link]:
+        numbered = zip(range(self.preset.storage_peer_count), cycle(_DOMAINS))
+        return {f"storage-{index}": Link(1000, 1000, True, domain, "storage") for index, domain in numbered}
 
     def place_clinics(self) -> dict[str, str]:
         """Round-robin in order of link rate, which spreads every tier, and so the witnesses, evenly."""
-        links = self.list_links()
+        links = self.list_links() | self.list_storage_links()
         ranked = sorted(links, key=lambda name: (-links[name].uplink_mbps, not links[name].inbound))
         return dict(zip(ranked, cycle(self.hosts[1:] or [LOCAL_HOST])))
 
@@ -65,7 +81,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     def find_bulk_clinic(self) -> str:
         """Return the clinic of the `bulk-notes` fault. It is inbound, so that others depend on it."""
-        return next(name for name, link in self.list_links().items() if link.inbound)
+        links = self.list_links()
+        return max(links, key=lambda name: links[name].inbound)
 
     def create_options(self, host: str | None, state_directory: Path) -> ClusterOptions:
         """`host` is None to describe the cluster without running any of it."""
@@ -79,7 +96,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             clinics=[
                 ClinicInput(name, link, state_directory / "data" / name if placement[name] == host else None)
                 for name, link in self.list_links().items()
-            ],
+            ]
+            + [ClinicInput(name, link) for name, link in self.list_storage_links().items()],
             model_overrides=parse_model_overrides(
                 preset.model, preset.model_options, None, preset.expert_size, preset.encoding, self.seed
             ),

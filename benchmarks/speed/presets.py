@@ -11,6 +11,8 @@ RoleFault = Literal[
     "cut-off-clinic",
     "slow-holder",
     "pause-third",
+    "kill-domain",
+    "kill-coordinator-domain",
     "kill-coordinator",
     "pause-coordinator",
     "kill-idle-coordinator",
@@ -44,6 +46,8 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
     expert_size: str | None = "20MB"
     encoding: str | None = None
     link_profile: str = "reference"
+    # With any, no clinic is inbound.
+    storage_peer_count: int = 0
     # None leaves the links unshaped.
     link_scale: float | None = 1
     paused_fraction: float = 0.05
@@ -95,6 +99,9 @@ PRESETS: Final = {
         }
     ),
     "firewalled": Preset(clinic_count=200, link_profile="firewalled", targets={"round_time_p99_s": 4}),
+    "storage-peers": Preset(
+        clinic_count=200, link_profile="firewalled", storage_peer_count=6, targets={"round_time_p99_s": 5}
+    ),
     "failure-at-peak": Preset(clinic_count=200, paused_fraction=0, role_faults=list(get_args(RoleFault))),
     "tiny": Preset(
         model="builtin",

@@ -67,6 +67,12 @@ class RoleFaults:
             await self._injector.run_schedule(faults, time.time(), self._state_directory)
 
     async def _select_targets(self, kind: RoleFault, previous: RoundResult) -> Sequence[str]:
+        if "domain" in kind:
+            # The last domain has no coordinator.
+            domains = {node.name: node.domain for node in self._manifest.nodes}
+            active_domain = domains[self._coordinator.active_name]
+            lost = active_domain if "coordinator" in kind else max(filter(None, domains.values()))
+            return [name for name, domain in domains.items() if domain == lost]
         if "coordinator" in kind:
             return [self._coordinator.active_name]
         if kind == "bulk-notes":
