@@ -1,18 +1,21 @@
-# Holders in two failure domains
+# Holders in different failure domains
 
 **Problem.** Placement preferred the fastest peers, which tend to share a site. A tester (a model) killed a third of the nodes, and destroyed both copies of several released versions.
 
-**Decision.** A clinic declares its domain in its `Hello`. One function, `FailureDomains.choose_holders`, decides whether reported copies suffice for a save, a merge or a repair.
-Two in one domain do not, while a clinic of another domain can hold. Placement only makes that wait rare.
+**Decision.** Each `clinic_joined` records the node's domain, and the operator can override it. One function, `FailureDomains.choose_holders`, decides whether reported copies suffice.
+A domain is repeated only while no other can hold. Placement only makes the wait for a further copy rare.
 
 | Option | Result |
 |---|---|
-| A ledger rule | Replay cannot know which domains were live, and the rule must give way while only one is. Not built. |
+| No ledger rule | My first version, because a replay cannot know which domains were live. Nothing then checked a caller that chose holders itself. |
+| Record the available domains, and check saves and merges against them | Chosen. It costs a record only when a domain's last holder goes or its first returns: 7 in a run that destroyed three domains. |
+| Check every record with holders | An empty version or a rollback names the holders of existing blobs, which repair may not have spread yet. Not built. |
 | Spread the candidates after each round | The first round after a domain appeared included 96% in three of six simulations: authors uploaded twice to one domain. Groups are now spread when a peer arrives. |
 | Avoid used domains, and then take any peer | With two domains left, a group had three clinics of one, so its fourth could not save in time: 95%, in two of six. Candidates now come from each domain in turn. |
 
-**Result.** In six simulations of 12 clinics, every blob's holders spanned two domains throughout, also after one domain stopped in a round. The next round included every survivor.
-On nine real clinics, the history of 30 s of load with one domain wiped passed the checker.
+The rule does not require the author's domain, because the author may be that domain's only holder.
 
-**Open.** The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them. Unmaskers ignore domains. A takeover needs four of five witnesses,
-so it does not survive a domain with two. A release has two copies.
+**Result.** Three storage peers, six outbound-only clinics and two coordinators ran under the checker's load. Each domain was destroyed in turn, the first two with the active coordinator,
+and its nodes were replaced under new keys. The history of 32 rounds and 1,021 saves had no violation. Neither had 162 simulated schedules, with 413 lost domains. [witness-addition.md](witness-addition.md) has the ledger's part.
+
+**Open.** The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them; every clinic serves them meanwhile. Their unmaskers ignore domains.

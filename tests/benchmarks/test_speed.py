@@ -1,5 +1,6 @@
 """The speed benchmarks' harness, with loopback addresses as machines."""
 
+import dataclasses
 import json
 import math
 import os
@@ -37,7 +38,9 @@ def test_every_host_gets_the_same_mix_of_links():
     hosts = ["server", *(f"host-{index}" for index in range(50))]
     plan = Plan(name="", preset=PRESETS["full-size"], seed=0, created_at=0, hosts=hosts, first_port=0)
     links = plan.list_links()
-    counts = Counter((host, links[name]) for name, host in plan.place_clinics().items())
+    counts = Counter(
+        (host, dataclasses.replace(links[name], domain=None)) for name, host in plan.place_clinics().items()
+    )
     assert len(counts) == 50 * 5
     assert {(link.uplink_mbps, link.inbound, count) for (_, link), count in counts.items()} == {
         (1000, True, 2),

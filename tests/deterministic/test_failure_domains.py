@@ -7,6 +7,7 @@ from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
+from tests.deterministic.test_schedules import run_schedules
 from tests.support.sweeps import mark_exhaustive
 
 DOMAINS = ("north", "south", "west")
@@ -81,3 +82,10 @@ def test_holders_span_domains_before_and_after_the_loss_of_one(size, seed):
             saved_ids & chain.pending.keys() for chain in get_view(network).state.lineages.values()
         )
         assert get_view(network).list_lost() == []
+
+
+@pytest.mark.parametrize("first_seed", mark_exhaustive([0, 2, 4], excluding=[0]))
+def test_random_schedules_survive_the_loss_of_whole_domains(first_seed):
+    (result,) = run_schedules(f"--domains 2 --first-seed {first_seed}")
+    assert not result["failures"], next(iter(result["failures"].values()))
+    assert result["counts"]["survived_domains"] == 2 <= result["counts"]["witnesses_added"]

@@ -1,9 +1,11 @@
 """The witnesses' quorums, the rule for adding one, and the warnings about their domains."""
 
+import asyncio
 import itertools
 
 import pytest
 
+from peermoe.coordinator import ledger_driver
 from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.enrolment.genesis import count_witnesses
 from peermoe.ledger import records
@@ -11,8 +13,16 @@ from peermoe.ledger.batch import create_genesis_batch
 from peermoe.ledger.membership import Membership, count_majority, count_recovery_quorum
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.state import RuleViolationError, create_state
+from peermoe.ledger.witness import Promise
+from peermoe.runtime.tasks import TaskOwner
 from tests.ledger.builders import create_genesis
-from tests.ledger.test_replication import create_witness, exchange_requests
+from tests.ledger.test_replication import (
+    NO_LEADER_VIEW,
+    WitnessConnection,
+    create_driver,
+    create_witness,
+    exchange_requests,
+)
 
 
 def create_hosted_state(domains, founder_count=5):
@@ -107,3 +117,39 @@ def test_recovery_reads_the_position_of_each_awaited_witness_until_it_stops_wait
     assert recovery.is_waiting
     recovery.stop_waiting()
     assert recovery.adopted
+
+
+async def test_commit_survives_a_domain_with_old_disks_although_its_other_copies_answer_last(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(ledger_driver, "_POSITION_TIMEOUT_S", 3600)
+    connections = {name: WitnessConnection(name) for name in "abcdef"}
+
+    def start_driver(name, tasks, silent_names):
+        (tmp_path / name).mkdir()
+        driver = create_driver(tmp_path / name, create_genesis("abcdef"), tasks)
+        for witness, connection in connections.items():
+            (connection.is_open.clear if witness in silent_names else connection.is_open.set)()
+            driver.handle_notification(connection, NO_LEADER_VIEW)
+        return driver
+
+    driver = start_driver("first", tasks := TaskOwner(), "")
+    state = await driver.start_epoch()
+    for name in "ef":
+        connections[name].is_open.clear()
+    state.apply_record(record := records.ClinicJoined(clinic="x", key="x"))
+    await driver.commit_records([record], state)
+    await tasks.cancel_tasks()
+
+    for name in "ab":
+        connections[name].witness = create_witness()
+        connections[name].witness.handle_request(Promise(1, ""))
+    driver = start_driver("second", tasks := TaskOwner(), "cd")
+    start = tasks.start_task(driver.start_epoch())
+    while not (start.done() or getattr(driver._machine, "is_waiting", False)):
+        await asyncio.sleep(0.01)
+    for name in "cd":
+        connections[name].is_open.set()
+    state = await start
+    await tasks.cancel_tasks()
+    assert "x" in state.joined_sequences

@@ -29,7 +29,7 @@ _COMMENTS: Final = {
     "initial_model_file": "The export that the network was created from. Needed until its first round.",
     "upload_slots": "The most peers that are sent large blobs at a time.",
     "disk_limit_mb": "Above this size of stored blobs the node refuses new replicas.",
-    "domain": "Clinics that can fail together name the same one. Replicas are then kept in two domains.",
+    "domain": "Clinics that can fail together name the same one. Copies are then kept in different domains.",
     "role": 'With "storage", the node holds, sums and relays, but has neither notes nor a model.',
     "credentials": "The node's identity. Keep the key private, and outside state_directory.",
     "witness": "This node also keeps a copy of the ledger, under these credentials.",
