@@ -40,7 +40,7 @@ def _wait_for_round(api: NodeApi, round_number: int) -> None:
 def check_traced_training(directory: Path, bug: str = "") -> dict[str, Any]:
     """Return the checker's report."""
     generate_data(directory, "skew", 10, seed=1)
-    options = [*_CLUSTER_OPTIONS.split(), "--round-interval", "0.2", "--encoding", "int8"]
+    options = [*_CLUSTER_OPTIONS.split(), "--round-interval", "0.2"]
     with (
         run_cluster(directory, options, create_environment(bug)) as cluster_path,
         start_checker(cluster_path, directory, _CHECKER_OPTIONS.split()) as checker,

@@ -30,11 +30,11 @@ def check_promises(cluster, expert, clinics=None):
 
 
 def wait_for_holders(cluster, get_holders, digest):
-    """Wait until two holders of record both list the blob, and return them."""
+    """Wait until all holders of record, two or a checkpoint's three, list the blob, and return them."""
 
     def find_holders():
         holders = get_holders()
-        is_held = len(set(holders)) == 2 and all(digest in cluster.list_blobs(name) for name in holders)
+        is_held = len(set(holders)) in (2, 3) and all(digest in cluster.list_blobs(name) for name in holders)
         return is_held and holders
 
     return wait_until(find_holders, TIMEOUT_S, f"two holders of {digest}")

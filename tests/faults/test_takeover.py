@@ -32,6 +32,8 @@ def test_paused_coordinator_wakes_after_a_takeover(start_tracer_cluster):
     cluster.merge_contributions()
     cluster.commit_version(author, expert)
     check_promises(cluster, expert)
+    # The daily checkpoint's third copy is recorded in the background.
+    cluster.wait_for_json(STANDBY, "/v1/status", lambda status: not status["under_replicated_count"])
     records = cluster.list_records()
     run_peermoe("audit", "--cluster", cluster.state_directory / "cluster.json")
 

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from itertools import chain
+from typing import Literal
 
 import msgspec
 from blake3 import blake3
@@ -80,6 +81,16 @@ class BlobSource(msgspec.Struct, frozen=True, array_like=True):
     holders: tuple[Peer, ...]
 
 
+ReleasedKind = Literal["package", "contribution", "sum"]
+
+
+class ReleasedTerm(msgspec.Struct, frozen=True, array_like=True):
+    """An input of a remainder that release 0.2 has not computed. See `migrations.remainders`."""
+
+    kind: ReleasedKind
+    term: Term
+
+
 class MergePlan(msgspec.Struct, frozen=True, array_like=True):
     expert: int
     parent: BlobSource
@@ -88,6 +99,7 @@ class MergePlan(msgspec.Struct, frozen=True, array_like=True):
     root: SumNode
     lineage: int
     parent_version: int
+    released_terms: tuple[ReleasedTerm, ...] = ()
 
     def list_sources(self) -> list[BlobSource]:
         return [self.parent, *self.remainders]

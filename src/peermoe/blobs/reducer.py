@@ -104,7 +104,7 @@ class Reducer:
                 await self._add_terms(node.terms, partial(self._add_contributions, total), priority)
             while sums:
                 result = await sums.popleft()
-                await self._run_pass(1, self._codec.add_sum, total, result.transfer.data)
+                await self.run_pass(1, self._codec.add_sum, total, result.transfer.data)
                 contribution_ids.extend(result.contribution_ids)
             return Sum(total, contribution_ids)
         finally:
@@ -138,7 +138,7 @@ class Reducer:
         mask_sum = asyncio.ensure_future(self._mask_sums.obtain_mask_sum(node))
         try:
             await self._add_terms(node.terms, add_masked_terms, priority)
-            await self._run_pass(1, add_opened_sum, await mask_sum)
+            await self.run_pass(1, add_opened_sum, await mask_sum)
         finally:
             discard_futures([mask_sum])
 
@@ -158,11 +158,11 @@ class Reducer:
                     for term in islice(unread, len(chunk) + len(next_chunk) - len(reads))
                 )
                 blobs = [await reads.popleft() for _ in chunk]
-                await self._run_pass(len(blobs), add_chunk, chunk, blobs)
+                await self.run_pass(len(blobs), add_chunk, chunk, blobs)
         finally:
             discard_futures(reads)
 
-    async def _run_pass(self, pass_count: int, function: Callable[..., T], *arguments: object) -> T:
+    async def run_pass(self, pass_count: int, function: Callable[..., T], *arguments: object) -> T:
         try:
             return await self.worker.run_sized(pass_count * self._vector_bytes, function, *arguments)
         except ValueError as error:
@@ -234,7 +234,7 @@ class Reducer:
 
         async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
             total, contribution_ids = await self.sum_node(node, priority)
-            return _EncodedSum(await self._run_pass(1, encode_sum, total), contribution_ids)
+            return _EncodedSum(await self.run_pass(1, encode_sum, total), contribution_ids)
 
     def _is_local_leaf(self, node: SumNode) -> bool:
         """Whether this node holds all inputs of `node`, so that a paused peer cannot block its slot."""

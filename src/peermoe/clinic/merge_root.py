@@ -14,6 +14,7 @@ from peermoe.blobs.update_codec import UpdateSum
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
 from peermoe.errors import RefusalError
+from peermoe.migrations.remainders import ReleasedSum
 from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult
 from peermoe.runtime.crash_points import reach_crash_point
 
@@ -69,6 +70,8 @@ class MergeRoot:
         ]
         total, contribution_ids = await self._reducer.sum_node(plan.root)
         check_coverage(plan.root, contribution_ids)
+        if plan.released_terms:
+            await self._add_released_terms(plan, total)
         inputs = await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
         gathered_at = get_time()
         try:
@@ -91,6 +94,17 @@ class MergeRoot:
             *(gathered_at - started_at, computed_at - gathered_at, get_time() - computed_at),
         )
         return result
+
+    async def _add_released_terms(self, plan: MergePlan, total: UpdateSum) -> None:
+        context = self._context
+        released_sum = ReleasedSum(context.packages, plan.expert)
+        for released in plan.released_terms:
+            term, sources = released.term, Sources(holders=released.term.holders)
+            blob = await context.exchange.fetch_blob(
+                term.digest, term.size, sources, Priority.MERGE, access_key=term.access_key
+            )
+            await self._reducer.run_pass(2, released_sum.add_term, released, blob)
+        await self._reducer.run_pass(1, released_sum.add_result, total)
 
     def _compute_version(
         self, plan: MergePlan, total: UpdateSum, inputs: list[memoryview]

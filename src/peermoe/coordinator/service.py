@@ -427,5 +427,5 @@ def _reach_record_points(records: list[Record], save_point: CrashPoint, version_
     for record in records if armed_points else ():
         if isinstance(record, ContributionSaved):
             reach_crash_point(save_point)
-        elif isinstance(record, VersionCommitted) and record.contributions:
+        elif isinstance(record, VersionCommitted) and (record.contributions or record.added_remainder_ids):
             reach_crash_point(version_point)

@@ -34,8 +34,6 @@ class Remainder(msgspec.Struct):
     inputs: MergeInputs | None = None
     lead_digest: str | None = None
     tail_digest: str | None = None
-    # It has the `lowrank` encoding of release 0.2, so only a migration can add it.
-    is_legacy: bool = False
 
     def list_digests(self) -> list[str]:
         if item := self.inputs:

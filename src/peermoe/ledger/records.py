@@ -318,7 +318,7 @@ class MergedContribution(msgspec.Struct, frozen=True, gc=False):
 
 
 class VersionCommitted(_Record, BlobDigestMixin, frozen=True, kw_only=True, tag="version_committed"):
-    """A merge, a new shared version, or an empty version with its parent's digest."""
+    """A merge, a new shared version, a migration, or an empty version with its parent's digest."""
 
     expert: int
     lineage: int

@@ -8,7 +8,6 @@ from typing import ClassVar, NoReturn
 import msgspec
 
 from peermoe.blobs import merge_rule
-from peermoe.blobs.codec import LOW_RANK
 from peermoe.errors import RefusalError
 from peermoe.ledger import records, seals
 from peermoe.ledger.api_tokens import TokenIndex
@@ -475,9 +474,6 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def _create_blob_tables(self) -> None:
         """Earlier releases recorded holders by version. A shared blob gets those of the newest."""
         for expert in self.versions:
-            table = self.blob_tables.setdefault(expert, BlobTable())
-            for remainder in table.remainders.values():
-                remainder.is_legacy = self.genesis.encoding == LOW_RANK
             for version in sorted(self.list_held_versions(expert), key=lambda item: item.number):
                 for digest, size in version.list_blobs().items() if version.holders else ():
                     self._set_holders(expert, digest, version.holders, size, is_copied=False)
@@ -583,7 +579,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             not merged_ids or self.domains.is_spread(record.holders), "the roots share a domain", record
         )
         _check_violation(seals.describe_merge_violation(record, chain.pending, chain.batches), record)
-        is_merge = bool(merged_ids) or record.expert == SHARED
+        is_merge = bool(merged_ids or record.added_remainder_ids) or record.expert == SHARED
         _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)
         added_ids = set(parent.remainder_ids).intersection(record.added_remainder_ids)
         is_lacked = len(added_ids) == len(record.added_remainder_ids)
@@ -604,6 +600,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
             version.step_size = record.step_size
+            if record.added_remainder_ids and not merged:
+                # A migration is not the lineage's merge of any round.
+                return
             chain.merged_round = record.round
             if self.legacy.is_upgraded:
                 # An audit compares earlier states with snapshots that lack `example_counts`.

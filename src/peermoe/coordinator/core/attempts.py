@@ -106,9 +106,9 @@ class Attempt:
         self.results: dict[str, MergeResult] = {}
         self._context = context
         self._times = times
-        self._input_bytes = sum(term.size for term in self.terms) + sum(
-            source.size for source in plan.list_sources()
-        )
+        self._inputs: list[Term | BlobSource] = [*self.terms, *plan.list_sources()]
+        self._inputs += [released.term for released in plan.released_terms]
+        self._input_bytes = sum(item.size for item in self._inputs)
         for child in plan.root.children:
             context.outbox.send_message(child.reducers[0].name, StartSum(child))
         self._authorise_batches(plan.root)
@@ -155,7 +155,7 @@ class Attempt:
         return [root for root in self._list_working_roots() if not self._has_timed_out(root)]
 
     def list_input_digests(self) -> set[str]:
-        return {term.digest for term in self.terms} | {source.digest for source in self.plan.list_sources()}
+        return {item.digest for item in self._inputs}
 
     def _authorise_batches(self, node: SumNode) -> None:
         """Unlike a plan, this message leaves only after the commit of the batch's seal."""

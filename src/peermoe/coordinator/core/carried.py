@@ -17,19 +17,18 @@ class Remainders(NamedTuple):
 def find_remainders(context: Context, expert: int, head: Version) -> Remainders:
     table = context.state.get_blob_table(expert)
 
-    def find_sum(digest: str | None) -> BlobSource | None:
+    def find_sum(digest: str) -> BlobSource | None:
         size = table.blobs[digest].size if digest in table.blobs else 0
-        return (
-            find_source(context, expert, digest, size or context.codec.implied_remainder_size)
-            if digest
-            else None
-        )
+        return find_source(context, expert, digest, size or context.codec.implied_remainder_size)
 
-    earlier = {
-        key: source
-        for key in head.remainder_ids
-        if not table.remainders[key].is_legacy and (source := find_sum(table.remainders[key].lead_digest))
-    }
-    own = find_sum(head.remainder_digest)
-    sources = (*filter(None, [own]), *earlier.values())
-    return Remainders(sources, tuple(earlier), bool(head.remainder_digest) and own is None)
+    own = find_sum(head.remainder_digest) if head.remainder_digest else None
+    sources, added_ids = [own] if own else [], []
+    for key in head.remainder_ids:
+        # Only a migration adds one that has inputs.
+        parts = (
+            [] if table.remainders[key].inputs else list(map(find_sum, table.remainders[key].list_digests()))
+        )
+        if parts and all(parts):
+            sources += filter(None, parts)
+            added_ids.append(key)
+    return Remainders(tuple(sources), tuple(added_ids), bool(head.remainder_digest) and own is None)

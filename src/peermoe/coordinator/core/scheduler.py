@@ -14,6 +14,7 @@ from peermoe.coordinator.core.connections import request_connections
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
+from peermoe.coordinator.core.migration import MigrationTracker
 from peermoe.coordinator.core.moves import MoveTracker
 from peermoe.coordinator.core.reconnections import ReconnectionWindow
 from peermoe.coordinator.core.releases import rotate_checkpoints
@@ -61,6 +62,7 @@ class Scheduler:
         self.retention = RetentionLimiter(context)
         self._clipping = ClippingMonitor(context)
         self.merges = MergeTracker(context, self.attempts, self.retention, self._handle_outcome)
+        self._migrations = MigrationTracker(context, self.attempts)
         self.moves = MoveTracker(context)
         self._reconnections = ReconnectionWindow(context.fleet, config.interval_s)
         self.round: Round | None = None
@@ -205,13 +207,16 @@ class Scheduler:
             self.round.send_assignments()
 
     def _advance_phase(self) -> None:
+        self._migrations.advance_attempts()
         self.attempts.release_inputs()
         elapsed_s, self._advanced_at = self._fleet.now - self._advanced_at, self._fleet.now
         # The clinic whose return ends the wait is not late either.
         was_reconnecting, self._was_reconnecting = self._was_reconnecting, self._awaits_reconnections()
         if self.round is None:
             self.detail = self._describe_wait()
-            if not self.detail:
+            if not self.detail and self._migrations.start_attempts():
+                self.detail = "roots are adding the remainders that an earlier release has left"
+            elif not self.detail:
                 self._open_round()
             elif self._fleet.now >= self.moves.commit_at and self.get_phase() == "waiting":
                 # A paused or finished network keeps its model.

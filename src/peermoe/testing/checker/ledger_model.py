@@ -229,7 +229,7 @@ class LedgerModel:
             self._reject_record("P4 closed_lineage", f"saves on closed lineage {lineage}")
         version, merge_count = self.heads[expert].get(lineage), 0
         while version and version.number > base_version and not version.restored:
-            merge_count += bool(version.coefficients)
+            merge_count += bool(version.coefficients or version.added_remainder_ids)
             version = version.parent
         if version is None or version.number != base_version:
             self._reject_record("P4 invalid_base", f"has base {base_version}, not valid on lineage {lineage}")
@@ -265,7 +265,7 @@ class LedgerModel:
         for entry in record["contributions"]:
             self._merge_contribution(version, entry["contribution_id"], entry["coefficient"])
         self._defer_remainders(version, record)
-        is_empty = not record["contributions"] and version.expert != SHARED
+        is_empty = not (record["contributions"] or version.added_remainder_ids) and version.expert != SHARED
         if is_empty and version.parent and version.digest != version.parent.digest:
             self._reject_record("P2 unexplained_change", "lists no contribution but changes the digest")
         elif is_empty and version.parent:
@@ -283,9 +283,11 @@ class LedgerModel:
                 "P2 remainder_added_twice", f"adds {added_ids}; its parent lacks {set(inherited_ids)}"
             )
         version.remainder_ids = inherited_ids - version.added_remainder_ids
-        if record.get("defers_parent_remainder"):
-            version.remainder_ids |= {key := f"{version.number}-parent"}
-            self.deferred_remainders[version.expert, key] = version.sequence
+        # Only release 0.2 wrote the first field.
+        for field_name, suffix in (("defers_remainder", ""), ("defers_parent_remainder", "-parent")):
+            if record.get(field_name):
+                version.remainder_ids |= {key := f"{version.number}{suffix}"}
+                self.deferred_remainders[version.expert, key] = version.sequence
 
     def _merge_contribution(self, version: Version, contribution_id: str, coefficient: float) -> None:
         contribution = self.unmerged.pop(contribution_id, None)
