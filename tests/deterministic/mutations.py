@@ -219,12 +219,12 @@ MUTATIONS = {
     "no-step-remainder": Mutation(
         "system",
         "peermoe.clinic.merge_root.compute_version",
-        lambda original, *arguments: original(*arguments[:5], [], *arguments[6:]),
+        lambda original, *arguments: original(*arguments[:4], [], *arguments[5:]),
     ),
     "remainder-added-twice": Mutation(
         "system",
         "peermoe.clinic.merge_root.compute_version",
-        lambda original, *arguments: original(*arguments[:5], 2 * arguments[5], *arguments[6:]),
+        lambda original, *arguments: original(*arguments[:4], 2 * arguments[4], *arguments[5:]),
         variant="lowrank",
     ),
     "rollback-forgets-remainders": Mutation(
