@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import itertools
+from types import MappingProxyType, SimpleNamespace
 
 import pytest
 
 from peermoe.coordinator.core.events import Recorded, ReleaseRequested, RollbackRequested
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.data.links import Link
+from peermoe.http_api.operations import TOKEN_KEY
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
@@ -28,10 +30,15 @@ def open_released_network():
         yield network, holders
 
 
+class OperatorRequest(dict):
+    headers = MappingProxyType({})
+
+
 def request_rollback(network):
     """Return the refusal's code, or None after a commit."""
     node = find_active(network)
-    coroutine = ReleaseApi(node.service)._commit_rollback("reviewed")
+    request = OperatorRequest({TOKEN_KEY: SimpleNamespace(name="admin")})
+    coroutine = ReleaseApi(node.service)._commit_rollback(request, "reviewed")
     task = node.process.run_function(asyncio.create_task, coroutine)
     network.run_until(task.done)
     network.advance_time(20)
@@ -116,3 +123,18 @@ def test_a_rollback_commits_once_holders_without_tokens_are_reachable_again():
         network.advance_time(max(network.world.blocked_until.values()) - network.world.now + 45)
         assert network.get_context().fleet.isolated_names == set()
         assert request_rollback(network) is None
+
+
+def test_a_rollback_stops_no_clinic_if_two_holders_are_cut_off_at_the_commit():
+    with open_released_network() as (network, _):
+        state, blocked = network.get_context().state, []
+
+        def block_named_holders():
+            if state.lineages[0].min_base_version and not blocked:
+                blocked.extend(state.get_head(0).holders[:2])
+                block_peer_links(network, blocked)
+
+        network.inject_faults = block_named_holders
+        assert request_rollback(network) is None
+        assert len(blocked) == 2
+        assert list_restoring_clinics(network, blocked) == []
