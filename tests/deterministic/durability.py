@@ -9,7 +9,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import SHARED
-from tests.deterministic.oracle import get_blob_digest, get_pin
+from tests.deterministic.oracle import get_blob_digest
 
 
 def _list_retained(schedule):
@@ -110,7 +110,7 @@ def _list_deficits(schedule, nodes):
     return {
         identity
         for identity, (saved, _) in schedule.oracle.pending.items()
-        if sum(node.name != saved.clinic and get_pin(saved) in node.pins for node in nodes) < 2
+        if not schedule.oracle.survives_one_loss(nodes, saved)
     } | {
         f"version {version.version} of expert {version.expert}"
         for version in _list_retained(schedule)

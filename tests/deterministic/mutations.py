@@ -10,9 +10,12 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from peermoe.blobs.plan import compute_plan_hash
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import VersionRolledBack
+from peermoe.ledger.records import EpochStarted, VersionRolledBack
 from peermoe.ledger.witness import Append, Promise
+from peermoe.masking.ring import RingVector
+from peermoe.protocol.control import AuthoriseBatch, Merge, StartSum
 from peermoe.transport.limiter import URGENT_RANK
 from tests.deterministic.journalled_bugs import JOURNALLED_BUGS
 
@@ -115,6 +118,42 @@ def _ignore_releases(original, state, expert):
 def _forget_remainder(original, outbox, record):
     is_rollback = isinstance(record, VersionRolledBack)
     return original(outbox, replace(record, remainder_digest=None) if is_rollback else record)
+
+
+def _seal_two_clinics(original, tracker, *arguments):
+    with contextlib.ExitStack() as patches:
+        patches.enter_context(mock.patch(f"{_CORE}.batches.MIN_TERM_COUNT", 2))
+        patches.enter_context(mock.patch("peermoe.masking.batches.MIN_TERM_COUNT", 2))
+        original(tracker, *arguments)
+
+
+def _open_a_subset_first(original, context, lineage, terms, roots):
+    """Like a plan that is remade without a contribution that a root could not read."""
+    nodes = original(context, lineage, terms, roots)
+    for node in (node for node in nodes if len(node.terms) > 3):
+        subset = replace(node, terms=node.terms[1:])
+        for name in node.batch.keys:
+            context.outbox.send_message(name, AuthoriseBatch(compute_plan_hash(subset)))
+        context.outbox.send_message(node.reducers[0].name, StartSum(subset))
+    return nodes
+
+
+def _authorise_before_commit(original, sessions, deliveries):
+    with mock.patch("peermoe.coordinator.sessions._PLAN_TYPES", frozenset({Merge, StartSum, AuthoriseBatch})):
+        return original(sessions, deliveries)
+
+
+def _forget_seal(original, state, record):
+    """Like a seal that exists only in the coordinator's memory."""
+    for chain in state.lineages.values() if isinstance(record, EpochStarted) else ():
+        chain.batches.clear()
+        for pending in chain.pending.values():
+            pending.batch = 0
+    return original(state, record)
+
+
+def _shift_share_indices(original, pending):
+    return {name: (index + 1) % 3 for name, index in original(pending).items()}
 
 
 _WITNESS_LINK = "peermoe.clinic.witness_link.WitnessLink"
@@ -235,6 +274,31 @@ MUTATIONS = {
         "lowrank",
     ),
 }
+MASKING_MUTATIONS = {
+    "batch-of-two": (f"{_CORE}.merges.MergeTracker._send_plan", _seal_two_clinics, ("partition_nodes",)),
+    "subset-opened": (f"{_CORE}.merges.plan_batches", _open_a_subset_first, ()),
+    "authorised-before-commit": (
+        "peermoe.coordinator.sessions.Sessions.deliver_plans",
+        _authorise_before_commit,
+        ("pause_node", "partition_nodes"),
+    ),
+    "unblinded-answers": (
+        "peermoe.blobs.mask_sums.create_pad",
+        lambda _, *arguments: RingVector.create_zeros(arguments[-1]),
+        (),
+    ),
+    "second-key-share": (
+        "peermoe.ledger.pending.Pending.list_share_indices",
+        _shift_share_indices,
+        ("lose_disk", "pause_node"),
+    ),
+    "seal-forgotten": (
+        "peermoe.ledger.state.LedgerState.apply_record",
+        _forget_seal,
+        ("crash_coordinator",),
+    ),
+}
+MUTATIONS |= {name: Mutation("system", *fields, "masked") for name, fields in MASKING_MUTATIONS.items()}
 MUTATIONS |= {name: Mutation("operator", edit.target, edit) for name, edit in JOURNALLED_BUGS.items()}
 # Only the schedules of `test_witness_addition.py` add witnesses.
 ADDITION_MUTATIONS = {
@@ -246,6 +310,8 @@ ADDITION_MUTATIONS = {
 # The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
 # product can make one stale, which only costs time.
 EXPOSING_SEEDS = {
+    "second-key-share": 6,
+    "seal-forgotten": 2,
     "majority-promise": 6,
     "lease-never-lapses": 2,
     "accepted-fork": 8,

@@ -15,6 +15,7 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.ledger import records
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
+from tests.deterministic.privacy import PrivacyOracle
 
 # Deltas are about 1e-3, so a missing or doubled one is far above this.
 _WEIGHT_TOLERANCE = 2e-6
@@ -49,6 +50,7 @@ class Oracle:
     def __init__(self, genesis, nodes, blobs):
         """`nodes` maps a clinic's name to its Node; `blobs` maps a digest to every blob that has existed."""
         self.counts = Counter()
+        self.privacy = PrivacyOracle(self.counts)
         self.records = {1: genesis}
         self.pending = {}
         self.revoked = set()
@@ -99,7 +101,7 @@ class Oracle:
             (name, identity, sequence)
             for identity, (saved, holders) in self.pending.items()
             for name, sequence in holders.items()
-            if get_pin(saved) not in self._nodes[name].pins
+            if not self.has_copy(self._nodes[name], saved)
         ]
         return missing + [
             (name, f"blob {digest} of a head", sequence)
@@ -111,6 +113,20 @@ class Oracle:
     def list_head_holders(self):
         heads = [chain[-1] for chain in self.chains.values() if chain]
         return [self.blob_holders[head.expert, get_blob_digest(head)] for head in heads]
+
+    def has_copy(self, node, saved):
+        """A copy of a masked contribution needs a key share."""
+        if saved.masking:
+            return len(self.privacy.list_stored_seeds(node, get_pin(saved))) >= 2
+        return get_pin(saved) in node.pins
+
+    def survives_one_loss(self, nodes, saved):
+        """Whether two of `nodes` besides its author have a copy, and two have each of its seeds."""
+        seeds = (self.privacy.list_stored_seeds(node, get_pin(saved)) for node in nodes if saved.masking)
+        counts = Counter(index for indices in seeds for index in indices)
+        return sum(node.name != saved.clinic and self.has_copy(node, saved) for node in nodes) >= 2 and (
+            not saved.masking or min(counts[index] for index in range(3)) >= 2
+        )
 
     def _list_head_blobs(self):
         heads = [chain[-1] for chain in self.chains.values() if chain]
@@ -130,6 +146,12 @@ class Oracle:
                 node.is_unrepaired and (node.service.context.link.joined_sequence or math.inf) > sequence
             )
             assert is_exempt, f"P1: {name} does not hold {subject}, although record {sequence} says so"
+        for identity, (saved, _) in self.pending.items():
+            if saved.masking:
+                stored = (
+                    self.privacy.list_stored_seeds(node, get_pin(saved)) for node in self._nodes.values()
+                )
+                assert len(set().union(*stored)) == 3, f"P1: a seed of {identity} is on no disk"
 
     def _record_holders(self, record):
         return dict.fromkeys(record.holders, len(self.records))
@@ -186,8 +208,10 @@ class Oracle:
                 self._check_save(record)
             case records.VersionCommitted() | records.VersionRolledBack():
                 self._check_version(record)
-            case records.RemainderLost():
-                raise AssertionError(f"P1: one failure lost a remainder in {record}")
+            case records.BatchSealed():
+                self.privacy.add_batch(len(self.records), record, self.pending)
+            case records.RemainderLost() | records.ContributionLost():
+                raise AssertionError(f"P1: one failure lost a blob in {record}")
             case records.HoldersChanged() if record.contribution_id:
                 saved, _ = self.pending[record.contribution_id]
                 assert len(set(record.holders) - {saved.clinic}) == 2, f"P1: bad holders in {record}"
@@ -208,6 +232,9 @@ class Oracle:
                 self._retired_ids.update(record.retired_contributions)
                 for identity in record.retired_contributions:
                     assert self._retire_contribution(identity).clinic == record.name
+                    assert identity not in self.privacy.batch_sequences, (
+                        f"P5: the sealed {identity} is retired"
+                    )
             case records.ContributionRefused():
                 self._delta_refusals[record.expert, record.base_digest, record.digest] = len(self.records)
             case records.RoundClosed():
@@ -231,6 +258,12 @@ class Oracle:
             self.counts["saved_after_refusal_and_move"] += 1
         if record.is_external:
             self._check_delta(record)
+        elif self._genesis.is_masked:
+            assert record.masking and record.digest in self.privacy.contributions, f"P5: {record} is unmasked"
+            is_exempt = any(node.is_unrepaired for node in self._nodes.values())
+            assert is_exempt or self.survives_one_loss(self._nodes.values(), record), (
+                f"P1: {record} lacks a seed"
+            )
         self._saved.add(key)
         self._saved_ids.add(record.contribution_id)
         self.pending[record.contribution_id] = record, self._record_holders(record)
@@ -290,10 +323,13 @@ class Oracle:
 
     def _check_merge(self, record, parent_digest, parent_remainder, deferred):
         """Turns the parent's `deferred` remainders into those of the new version."""
-        terms = []
+        terms, masked_terms = [], []
         for entry in record.contributions:
             saved, _ = self.pending.pop(entry.contribution_id, (None, None))
             assert saved and saved.lineage == record.lineage, f"P2: {entry} is not unmerged here"
+            if saved.masking:
+                masked_terms.append((saved, entry.coefficient))
+                continue
             terms.append((saved.digest, entry.coefficient))
             self.counts["factored_contributions"] += len(self._blobs[saved.digest]) < self._dense_size / 2
         added = []
@@ -308,8 +344,12 @@ class Oracle:
         error = compute_merge_error(
             self._codec, record.expert, self._blobs, (parent_digest, *added), child_digests, terms
         )
+        self.privacy.check_merge(masked_terms)
+        for saved, coefficient in masked_terms:
+            values = coefficient * saved.masking.unit * self.privacy.contributions[saved.digest].values
+            self._codec.get_layout(saved.expert).add_change(values, saved.masking.generation, error)
         peak = np.abs(error).max()
         assert peak < _WEIGHT_TOLERANCE, f"P4: {record} is {peak} from its parent plus its contributions"
         self.counts["added_remainders"] += len(record.added_remainder_ids)
-        self.counts["merged_contributions"] += len(terms)
+        self.counts["merged_contributions"] += len(record.contributions)
         self.counts["factored_steps"] += 0 < record.step_size < self._dense_size / 2

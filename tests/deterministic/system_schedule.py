@@ -65,6 +65,7 @@ class Variant(NamedTuple):
     is_low_rank: bool = False
     # A read applies the pending steps, so only a variant without this covers steps that stay unapplied.
     reads_every_version: bool = False
+    is_masked: bool = False
 
 
 VARIANTS = {
@@ -72,6 +73,8 @@ VARIANTS = {
     "dense-read": Variant(reads_every_version=True),
     "lowrank": Variant(is_low_rank=True),
     "lowrank-read": Variant(is_low_rank=True, reads_every_version=True),
+    "masked": Variant(is_masked=True),
+    "masked-lowrank": Variant(is_low_rank=True, is_masked=True),
 }
 _MATRIX_ROW_COUNT = 256
 
@@ -103,6 +106,8 @@ class SystemSchedule:
                 options={**settings.options, "row_count": _MATRIX_ROW_COUNT},
                 seed=seed,
             )
+        encoding = "coordinates" if self.variant.is_masked else settings.encoding
+        settings = msgspec.structs.replace(settings, encoding=encoding, masking=self.variant.is_masked)
         max_staleness = generator.choice((1, 2, 8))
         # By default the allowance lets a tiny model have a large one's fast probes.
         clinic_bytes = clinic_allowance_bytes or 10**7
@@ -396,9 +401,11 @@ def run_nodes(seed, create_schedule):
         logger, log_checker = logging.getLogger("peermoe"), LogChecker(schedule.observer)
         logger.addHandler(log_checker)
         try:
-            for node in (schedule.coordinators[0], *schedule.clinics.values()):
-                node.start_process({})
-            yield schedule
+            with schedule.oracle.privacy.observe_nodes():
+                for node in (schedule.coordinators[0], *schedule.clinics.values()):
+                    node.start_process({})
+                yield schedule
+            schedule.oracle.privacy.check_histories()
         except Exception as error:
             error.add_note("\n".join([f"seed {seed} failed at {schedule.world.now:.3f} s", *schedule.trace]))
             raise

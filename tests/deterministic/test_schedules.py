@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.deterministic.mutations import MUTATIONS
+from tests.deterministic.mutations import MASKING_MUTATIONS, MUTATIONS
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES
 from tests.support.sweeps import mark_exhaustive
 
@@ -32,7 +32,7 @@ def test_ledger_schedules_keep_every_acknowledged_batch():
     assert min(result["counts"][name] for name in ("batches", "snapshots", "disk_losses", "resets")) > 100
 
 
-@pytest.mark.parametrize("variant", ["dense-read", "lowrank"])
+@pytest.mark.parametrize("variant", ["dense-read", "lowrank", "masked"])
 def test_first_system_schedules_keep_the_promises(variant):
     (result,) = run_schedules(f"--system 2 --variants {variant}")
     assert not result["failures"], next(iter(result["failures"].values()))
@@ -46,6 +46,8 @@ def test_system_schedules_keep_the_promises():
         *run_schedules("--system 20 --variants dense dense-read"),
         *run_schedules("--system 6 --variants dense dense-read lowrank --faults roll_back_model"),
         *run_schedules("--system 6 --variants lowrank"),
+        *run_schedules("--system 20 --variants masked"),
+        *run_schedules("--system 2 --variants masked-lowrank"),
         *run_schedules("--system 4 --variants lowrank-read --first-seed 6"),
     ]
     for result in results:
@@ -53,6 +55,7 @@ def test_system_schedules_keep_the_promises():
     event_names = {name for result in results for name in result["counts"]}
     assert event_names >= {*FAULT_NAMES, "lineage_split", "holders_changed", "takeovers"}
     assert event_names >= {"factored_contributions", "factored_steps", "immediate_reads"}
+    assert event_names >= {"merged_batches", "openers", "blinded_answers"}
 
 
 @pytest.mark.parametrize("action", EXCLUSIVE_ACTIONS)
@@ -75,6 +78,12 @@ def test_low_rank_schedules_detect_a_dropped_remainder_and_a_double_merge():
         assert message in failure
 
 
+def test_masked_schedules_detect_a_second_sum():
+    for result in run_schedules("--system 20 --mutations subset-opened unblinded-answers"):
+        (failure,) = result["failures"].values()
+        assert "can open a second sum" in failure
+
+
 @pytest.mark.exhaustive
 def test_seed_determines_a_schedule():
     first, second = (run_schedules("--ledger 20 --system 2 --variants dense lowrank") for _ in range(2))
@@ -85,4 +94,4 @@ def test_seed_determines_a_schedule():
 @pytest.mark.parametrize("name", [name for name, item in MUTATIONS.items() if item.kind != "operator"])
 def test_mutation_violates_an_invariant(mutation_results, name):
     (failure,) = mutation_results[name]["failures"].values()
-    assert "\nAssertionError: " in failure
+    assert f"\nAssertionError: {'P5' if name in MASKING_MUTATIONS else ''}" in failure
