@@ -33,6 +33,13 @@ def test_training_starts_with_the_selection_in_the_common_order():
     assert core.is_idle
 
 
+def test_required_expert_is_trained_and_an_omitted_one_is_not():
+    core = rounds.RoundCore()
+    (selection,) = core.step(RoundOpen(1, True, [2, 0], [], 60.0, required_experts=[2]))
+    intent, training = core.step(JobFinished(selection, SELECTION))
+    assert (training.experts, intent.example_counts[2]) == ([2, 0], 1)
+
+
 def test_repeated_opening_repeats_only_the_intent_and_an_older_one_is_ignored():
     core = rounds.RoundCore()
     start_training(core, 2)

@@ -175,11 +175,14 @@ def test_save_survives_the_loss_of_the_authors_domain():
     assert network.list_records(records.ContributionSaved)
 
 
-def test_understated_norm_is_refused(network):
-    declaration = network.declare_contribution("c0", HOLDERS, norm=0.001)
-    network.report_shares("c0", declaration, [0, 1], sketch=b"\x00\x10" * 32 + bytes(64))
+def test_understated_norms_are_refused_and_status_names_their_author(network):
+    for index, code in enumerate(["invalid_delta", "invalid_delta", "repeatedly_refused"]):
+        declaration = network.declare_contribution("c0", HOLDERS, norm=0.001, label=index)
+        network.report_shares("c0", declaration, [0, 1], sketch=b"\x00\x10" * 32 + bytes(64))
+        assert network.get_latest(control.Refusal)["c0"].code == "invalid_delta"
+        problems = {name: member.last_problem for name, member in network.machine._fleet.members.items()}
+        assert problems.pop("c0")[1].startswith(code) and not any(problems.values())
     assert not network.list_records(records.ContributionSaved)
-    assert network.get_latest(control.Refusal)["c0"].code == "invalid_delta"
 
 
 @pytest.mark.parametrize("key_holders", [["c1", "c1", "c2"], ["c0", "c1", "c2"]])

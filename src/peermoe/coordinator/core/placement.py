@@ -82,7 +82,8 @@ class Placement:
         self._fleet = fleet
         self._state = state
         self._codec = codec
-        self._copy_count = ROOT_COUNT if codec.typical_size <= MAX_SMALL_CONTRIBUTION_BYTES else 2
+        is_small = codec.typical_size <= MAX_SMALL_CONTRIBUTION_BYTES
+        self._copy_count = ROOT_COUNT if is_small or state.genesis.is_masked else 2
         # peer -> its work as a holder, in typical groups
         self.loads: dict[str, float] = defaultdict(float)
         self._groups: dict[int, list[_Group]] = defaultdict(list)

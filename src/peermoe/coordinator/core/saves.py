@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -22,6 +22,9 @@ from peermoe.masking.shares import ALL_SEEDS, get_share_seeds
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
+
+# Status reports this many consecutive refusals of a trainer's contributions to one expert.
+_MIN_REPORTED_REFUSAL_COUNT = 3
 
 
 class _WaitingDeclaration(NamedTuple):
@@ -68,6 +71,8 @@ class SaveTracker:
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
         # A history that ends before the last revocation would show a retired save as valid.
         self._revoked_sequence = 0
+        # By clinic and expert, since its last save.
+        self._refusal_counts = Counter[tuple[str, int]]()
 
     def handle_declare(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
@@ -167,16 +172,14 @@ class SaveTracker:
 
     def _find_norm(self, reports: Reports, message: Declare, holders: tuple[str, ...]) -> float | None:
         """Return None unless the holders have verified it. A false one is refused."""
-        declaration, fleet = message.declaration, self._context.fleet
+        declaration = message.declaration
         if not declaration.masking:
             return max(reports[holders[0]], reports[holders[1]])
         sketches = [(held.known_seeds, held.sketch) for held in reports.key_shares.values() if held.sketch]
         try:
             return verify_norm(declaration.norm, declaration.masking.unit, sketches)
         except RefusalError as error:
-            fleet.record_problem(
-                fleet.members[reports.pin.clinic], self._state.round_number, error.code, str(error)
-            )
+            self._report_refusal(reports.pin, declaration, error)
             refusal = Refusal(declaration, error.code, str(error), number=message.number)
             self._send_refusal(reports.pin, message, refusal)
             return None
@@ -230,7 +233,7 @@ class SaveTracker:
 
     def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger decides the declaration, now or from its history."""
-        declaration, state, fleet = message.declaration, self._state, self._context.fleet
+        declaration, state = message.declaration, self._state
         same_delta = None
         try:
             saved = self._find_saved(pin)
@@ -271,7 +274,7 @@ class SaveTracker:
                 self._send_receipt(pin, message, same_delta.sequence, same_delta.record, True)
                 return True
             if not message.needs_record:
-                fleet.record_problem(fleet.members[pin.clinic], state.round_number, error.code, str(error))
+                self._report_refusal(pin, declaration, error)
             # Records for a backlog of unknown bases that no client awaits would use up the byte allowance.
             needs_record = (
                 message.needs_record if error.code == "unknown_base" else error.code != "catching_up"
@@ -309,6 +312,17 @@ class SaveTracker:
         """A trainer may load its base after a rollback, and the shared parts before it."""
         if version is not None and version < self._state.lineages[SHARED].min_base_version:
             raise RefusalError("stale_base", f"a rollback has withdrawn version {version} of expert shared")
+
+    def _report_refusal(self, pin: Pin, declaration: Declaration, error: RefusalError) -> None:
+        fleet, code, reason = self._context.fleet, error.code, str(error)
+        if not declaration.is_external and code != "catching_up":
+            self._refusal_counts[pin.clinic, pin.expert] += 1
+            if (count := self._refusal_counts[pin.clinic, pin.expert]) >= _MIN_REPORTED_REFUSAL_COUNT:
+                reason = (
+                    f"its last {count} contributions to expert {pin.expert} were refused ({code}: {reason})"
+                )
+                code = "repeatedly_refused"
+        fleet.record_problem(fleet.members[pin.clinic], self._state.round_number, code, reason)
 
     def _record_refusal(self, pin: Pin, declaration: Declaration, code: str) -> bool:
         """Record it if another clinic, or an old disk of this one, could still save the same delta."""
@@ -368,6 +382,7 @@ class SaveTracker:
         waiting = self._declarations[pin.clinic].get(pin)
         if waiting and waiting.declaration.base_digest == record.base_digest:
             del self._declarations[pin.clinic][pin]
+        self._refusal_counts.pop((pin.clinic, pin.expert), None)
         is_original = record.clinic == pin.clinic and record.base_version == pin.base_version
         original_id = None if is_original else record.contribution_id
         base_digest = record.base_digest if record.is_external else None
