@@ -374,6 +374,12 @@ def test_finished_run_trains_only_for_leftover_work():
         "c1": [0],
         "c2": [0],
     }
+    for _ in range(8):
+        network.announce_experts([])
+        network.advance_time(network.view.deadline_s * 2)
+        network.send_event(events.CohortsDecided([]))
+        network.advance_time(1.5)
+    assert (network.state.round_number, network.state.is_round_open) == (9, False)
 
 
 def test_api_delta_merges_alone_beside_leftover_work(leftover):

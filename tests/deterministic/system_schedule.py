@@ -66,6 +66,7 @@ class Variant(NamedTuple):
     # A read applies the pending steps, so only a variant without this covers steps that stay unapplied.
     reads_every_version: bool = False
     is_masked: bool = False
+    clinic_counts: tuple[int, ...] = ()
 
 
 VARIANTS = {
@@ -75,6 +76,7 @@ VARIANTS = {
     "lowrank-read": Variant(is_low_rank=True, reads_every_version=True),
     "masked": Variant(is_masked=True),
     "masked-lowrank": Variant(is_low_rank=True, is_masked=True),
+    "masked-small": Variant(is_masked=True, clinic_counts=(3, 4)),
 }
 _MATRIX_ROW_COUNT = 256
 
@@ -86,8 +88,9 @@ class SystemSchedule:
         self.directory, self.variant = directory, VARIANTS[variant]
         self.world = world = World(seed)
         self.random = generator = world.random
-        names = [f"clinic-{index}" for index in range(generator.choice(self.CLINIC_COUNTS))]
-        witnesses = [f"witness-{index}" for index in range(generator.choice((3, 5)))]
+        clinic_count = generator.choice(self.variant.clinic_counts or self.CLINIC_COUNTS)
+        names = [f"clinic-{index}" for index in range(clinic_count)]
+        witnesses = [f"witness-{index}" for index in range(generator.choice((3, 5)) if len(names) > 4 else 3)]
         settings = ModelSettings(
             model="synthetic",
             expert_bytes=4 * 70,
@@ -106,7 +109,7 @@ class SystemSchedule:
                 options={**settings.options, "row_count": _MATRIX_ROW_COUNT},
                 seed=seed,
             )
-        encoding = "coordinates" if self.variant.is_masked else settings.encoding
+        encoding = "lowrank" if self.variant.is_masked else settings.encoding
         settings = msgspec.structs.replace(settings, encoding=encoding, masking=self.variant.is_masked)
         max_staleness = generator.choice((1, 2, 8))
         # By default the allowance lets a tiny model have a large one's fast probes.
@@ -352,7 +355,7 @@ class SystemSchedule:
     def revoke_clinic(self):
         """A revocation takes a holder away, so it counts as the one loss. Four inbound clinics remain."""
         node = self.choose_node(self.clinics.values())
-        if self._loss or self.oracle.counts["revoke_clinic"]:
+        if self._loss or self.oracle.counts["revoke_clinic"] or len(self.clinics) < 5:
             return None
         if not self.call_coordinator(RevocationRequested(node.name, discards_copies=True)):
             return None

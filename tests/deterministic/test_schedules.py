@@ -46,7 +46,7 @@ def test_system_schedules_keep_the_promises():
         *run_schedules("--system 20 --variants dense dense-read"),
         *run_schedules("--system 6 --variants dense dense-read lowrank --faults roll_back_model"),
         *run_schedules("--system 6 --variants lowrank"),
-        *run_schedules("--system 20 --variants masked"),
+        *run_schedules("--system 15 --variants masked masked-small"),
         *run_schedules("--system 2 --variants masked-lowrank"),
         *run_schedules("--system 4 --variants lowrank-read --first-seed 6"),
     ]

@@ -177,7 +177,7 @@ class SyntheticTrainer:
         for expert in experts:
             load_expert(expert)  # A real trainer waits for its base weights too.
             delta = _create_delta(self._spec, expert, self._clinic, round_number)
-            yield ExpertUpdate(expert, delta, self._experts.used[expert])
+            yield ExpertUpdate(expert, delta, self._experts.used.get(expert, 1))
 
     def train_shared(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> SharedUpdate:
         delta = _create_tensors(self._spec, SHARED, _DELTA_SCALE, self._clinic, round_number)

@@ -17,6 +17,8 @@ from peermoe.protocol.control import Intent
 
 # One further clinic is recruited for each round in which leftover work has stayed unsealed, up to this many.
 _MAX_EXTRA_RECRUIT_COUNT = 4
+# A finished run opens no round for leftover work that this many rounds have failed to complete.
+_MAX_RECRUITMENT_COUNT = 8
 
 
 class AuthorAdmission:
@@ -77,7 +79,7 @@ class AuthorAdmission:
         previous_counts, self._recruitment_counts = self._recruitment_counts, Counter()
         for lineage, terms in leftovers.items() if not is_resumed else ():
             extra_count = min(previous_counts[terms[0].sequence], _MAX_EXTRA_RECRUIT_COUNT)
-            self._recruitment_counts[terms[0].sequence] = extra_count + 1
+            self._recruitment_counts[terms[0].sequence] = previous_counts[terms[0].sequence] + 1
             count = self._min_author_count + extra_count - len(_list_authors(terms))
             for name in self._rank_recruits(lineage, terms, expected[lineage])[: max(count, 0)]:
                 self._recruits.setdefault(name, []).append(self._state.lineages[lineage].expert)
@@ -86,6 +88,7 @@ class AuthorAdmission:
         """Whether a further round would find the missing authors of a batch."""
         return any(
             len(authors := _list_authors(terms)) < MIN_TERM_COUNT
+            and self._recruitment_counts[terms[0].sequence] < _MAX_RECRUITMENT_COUNT
             and len(authors) + len(self._rank_recruits(lineage, terms, ())) >= MIN_TERM_COUNT
             for lineage, terms in self._list_leftovers().items()
         )
@@ -102,7 +105,7 @@ class AuthorAdmission:
     def list_users(self, expert: int) -> dict[int, list[str]]:
         """Return by lineage the clinics that route notes to the expert, or have not reported their usage."""
         state, users = self._state, defaultdict(list)
-        for name in sorted(state.joined_sequences.keys() - state.excluded_clinics.keys()):
+        for name in sorted(state.list_clinics() - state.excluded_clinics.keys()):
             member = self._fleet.members.get(name)
             if member is None or find_usage(member, expert) is not False:
                 users[state.get_lineage(name, expert)].append(name)
