@@ -17,7 +17,7 @@ lineage's last save, so it usually costs no commit of its own, and delays the op
 | Option | Why not |
 |---|---|
 | Seal unmasked contributions too | One unreachable API delta would stall the others, for no secret. |
-| One batch for each merge | An opener would fetch all 1,000 blobs of a hot expert. One batch for each group keeps a holder at what it has received. Groups under 12 clinics join another. |
+| One batch for each merge | An opener would fetch all 1,000 blobs of a hot expert. One batch for each group keeps a holder at what it has received. A group of under five clinics joins the smallest of those with the most holders in common. |
 | One batch for each triple of key holders (built first, and deleted) | A root with share 0 of one term and share 1 of the others can solve for the first one's missing seed. That needed a rule on indices, stable triples across rounds, and leftovers that pinned their holders. Once responders blind their answers, any set is safe, and none of that remains. |
 | Choose the sum's scale at each plan | A stalled batch could then get a staleness discount, but the ledger could check only proportions. Stalls are rare, and exact coefficients let the audit compare for equality. |
 | Reseal the rest of a batch whose term was destroyed | Nobody can prove that the first sum was never opened. It takes two lost disks, and the whole batch is retired. |

@@ -1,5 +1,6 @@
 """Masked saves, sealed batches, key shares and few authors in the coordinator's state machine."""
 
+import itertools
 from collections import Counter
 
 import msgspec
@@ -277,6 +278,15 @@ def test_hot_expert_is_opened_in_groups():
     loads = Counter(peer.name for term in plan.root.list_terms() for peer in term.holders)
     assert len(batches) > 2
     assert max(loads.values()) <= 1.1 * max(map(len, batches)) <= 150
+
+
+def test_small_groups_are_spread_over_the_batches():
+    network = MaskedNetwork(48)
+    authors, holders = network.names[:18], network.names[18:]
+    network.announce_experts(authors)
+    for index, (start, stop) in enumerate(itertools.pairwise([0, 5, 10, 12, 14, 16, 18])):
+        network.save_contributions(authors[start:stop], holders[3 * index : 3 * index + 3])
+    assert list(map(len, network.list_planned_batches())) == [9, 9]
 
 
 def test_lost_share_is_under_replicated_until_it_is_restored(network):

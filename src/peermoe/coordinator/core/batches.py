@@ -26,7 +26,9 @@ from peermoe.masking.shares import can_unmask
 from peermoe.model.aggregation import MIN_TERM_COUNT, SHARE_COUNT
 
 # Fewer clinics with the same holders join another batch, because a larger sum hides more.
-_MIN_SEPARATE_CLINIC_COUNT = 12
+_MIN_SEPARATE_CLINIC_COUNT = 5
+# So do fewer contributions whose holders differ from another batch's in only one.
+_MAX_VARIANT_SIZE = 12
 
 
 def list_openable_contributions(
@@ -127,9 +129,11 @@ def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[
         by_holders[item.masking.generation, frozenset(item.masking.key_holders[:SHARE_COUNT])].append(item)
     groups: dict[tuple[int, frozenset[str]], list[Pending]] = {}
     for (generation, holders), group in sorted(by_holders.items(), key=lambda item: -_count_clinics(item[1])):
-        overlaps = {key: len(key[1] & holders) for key in groups if key[0] == generation}
-        if overlaps and _count_clinics(group) < _MIN_SEPARATE_CLINIC_COUNT:
-            groups[max(overlaps, key=overlaps.__getitem__)] += group
+        ranks = {key: (len(key[1] & holders), -len(groups[key])) for key in groups if key[0] == generation}
+        nearest = max(ranks, key=ranks.__getitem__, default=None)
+        is_variant = nearest and ranks[nearest][0] >= 2 and len(group) < _MAX_VARIANT_SIZE
+        if nearest and (is_variant or _count_clinics(group) < _MIN_SEPARATE_CLINIC_COUNT):
+            groups[nearest] += group
         else:
             groups[generation, holders] = group
     for group in groups.values():

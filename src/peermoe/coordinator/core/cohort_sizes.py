@@ -1,6 +1,6 @@
 """With masks, a cohort needs the authors for a batch. Limits the matcher's changes, and corrects the rest."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from peermoe.coordinator.core.context import Context
@@ -26,13 +26,19 @@ def limit_change(context: Context, change: Split | Move, clinics: list[str]) -> 
     return allowed if len(users[change.destination]) + len(allowed) >= min_count else []
 
 
-def list_corrections(context: Context) -> Iterator[Move]:
+def list_corrections(context: Context, user_counts: Counter[int]) -> Iterator[Move]:
     """Yield at most one move for each expert, because it changes the sizes on which the next depends."""
     lineages: dict[int, list[int]] = defaultdict(list)
     for lineage, chain in context.state.lineages.items():
         lineages[chain.expert].append(lineage)
+    min_count = context.authors.get_min_count()
     for expert, candidates in lineages.items():
-        if len(candidates) > 1 and (move := _find_correction(context, expert, candidates)):
+        # Listing an expert's users takes a pass over all clinics.
+        may_be_small = len(candidates) > 1 and any(
+            user_counts[lineage] < min_count or context.state.lineages[lineage].pending
+            for lineage in candidates
+        )
+        if may_be_small and (move := _find_correction(context, expert, candidates)):
             yield move
 
 

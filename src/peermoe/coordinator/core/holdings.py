@@ -103,8 +103,12 @@ class Holdings:
         if pending := state.find_pending(pin.clinic, pin.expert, pin.base_version):
             is_held = all(name in reports and self._fleet.is_reachable(name) for name in pending.holders)
             # A third key share may be needed to survive the loss of the author, or of its failure domain.
-            if pending.record.masking and (pin.clinic not in reports or self._fleet.domains.declared):
-                return set()
+            if pending.record.masking:
+                seed_sets = reports.list_seed_sets()
+                is_held &= self._fleet.is_live(pin.clinic) and not self._fleet.domains.declared
+                is_held &= all(
+                    seed_sets.get(name, 0).bit_count() >= 2 for name in (pin.clinic, *pending.holders)
+                )
             return reports.keys() - {pin.clinic, *pending.holders} if is_held else set()
         is_unsaved = state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False
         if not is_unsaved or reports.first_round == state.round_number:
