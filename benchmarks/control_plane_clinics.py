@@ -11,6 +11,8 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
 
 from peermoe.blobs.messages import Fetch, Store, Stored
 from peermoe.blobs.plan import ROOT_COUNT, MergePlan, compute_plan_hash
@@ -23,9 +25,12 @@ from peermoe.config import LinkConfig
 from peermoe.coordinator.core.machine import _ANSWER_DELAY_S_PER_CLINIC
 from peermoe.data.links import Link
 from peermoe.environment import HOST_ENVIRONMENT
-from peermoe.ledger.records import NetworkCreated
+from peermoe.ledger.records import Masking, NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
+from peermoe.masking.norms import SKETCH_BYTES
+from peermoe.masking.shares import get_share_seeds
 from peermoe.matching.protocol import MatchReport
+from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.model.synthetic import compute_clinic_experts
 from peermoe.protocol import control
@@ -39,12 +44,13 @@ from peermoe.transport.tls import COORDINATOR_ROLE
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(WitnessRequest)
 _CALL_DECODER = msgspec.msgpack.Decoder(Fetch | Store | control.SumMasks)
-_STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin])
+_STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin, int])
 _TRAINING_S = 0.1
 _CONTRIBUTION_BYTES = 38_000
 _MERGE_S = 0.5
 _DOWNLOAD_S = 0.3
-_UNMASKING_KEY, _ENVELOPE = bytes(32), bytes(112)
+_ENVELOPE = bytes(112)
+_UNIT, _NORM = 2.0**-14, 1.0
 
 
 @dataclass(frozen=True)
@@ -90,14 +96,16 @@ class SimulatedClinic:
         name: str,
         setup: Setup,
         upload_s: float,
-        store_pin: Callable[[str, Pin], None],
+        store_pin: Callable[[str, Pin, int], None],
         tasks: TaskOwner,
     ) -> None:
         self._name, self._setup, self._upload_s, self._store_pin = name, setup, upload_s, store_pin
         self._loop = asyncio.get_running_loop()
         self._random = random.Random(name)
         self._experts = compute_clinic_experts(setup.genesis.model, name)
-        self._pins: set[Pin] = set()
+        # pin -> the seeds of a masked contribution
+        self._pins: dict[Pin, int] = {}
+        self._unmasking_key = self._random.randbytes(32)
         self._heads: dict[int, control.Head] = {}
         self._served: dict[int, int] = {}
         self._unreported: dict[int, int] = {}
@@ -111,8 +119,8 @@ class SimulatedClinic:
         self._link = CoordinatorLink(dialer, setup.addresses)
         tasks.start_service(self._link.maintain_session(self._create_hello))
 
-    def hold_pin(self, pin: Pin) -> None:
-        self._pins.add(pin)
+    def hold_pin(self, pin: Pin, known_seeds: int = 0) -> None:
+        self._pins[pin] = known_seeds
         self._link.send_message(self._describe_pin(pin), self._link.report_delay_s)
 
     def handle_request(self, connection: Connection, body: bytes) -> Response:
@@ -122,7 +130,7 @@ class SimulatedClinic:
         if isinstance(request, Store):
             holders = [self._name, *(peer.name for peer in request.candidates[: request.forward_count])]
             for holder in holders:
-                self._store_pin(holder, request.blobs[0].pin)
+                self._store_pin(holder, request.blobs[0].pin, 0)
             return Stored(holders)
         blob = self._offered_blobs.get(request.digest, self._setup.shared_weights)
         return BulkData(memoryview(blob)[request.offset :], request.priority)
@@ -133,7 +141,8 @@ class SimulatedClinic:
                 case control.Assignment() | control.Receipt() | control.Holders() | control.Refusal():
                     self._step_author(message)
                 case control.Release():
-                    self._pins.difference_update(message.pins)
+                    for pin in message.pins:
+                        self._pins.pop(pin, None)
                 case control.Heads():
                     self._download_heads(message.heads)
                 case control.RoundOpen():
@@ -143,7 +152,9 @@ class SimulatedClinic:
                 case control.Replicate():
                     for peer in message.candidates[: message.holder_count]:
                         for pin in message.pins:
-                            self._store_pin(peer.name, pin)
+                            self._store_pin(peer.name, pin, 0)
+                case control.SendShare():
+                    self._store_pin(message.recipient.name, message.pin, get_share_seeds(message.share_index))
                 case control.RoundClosing():
                     finished = control.Finished(message.round, None, 0, 0, 0, 0, MatchReport())
                     self._link.send_message(finished, 0.0)
@@ -153,7 +164,12 @@ class SimulatedClinic:
     def _describe_pin(self, pin: Pin) -> control.Held:
         if not pin.clinic:
             return control.Held(pin)
-        return control.Held(pin, 1.0, bytes.fromhex(pin.digest)[:8], _CONTRIBUTION_BYTES)
+        access_key, seeds = bytes.fromhex(pin.digest)[:8], self._pins[pin]
+        if not seeds:
+            return control.Held(pin, _NORM, access_key, _CONTRIBUTION_BYTES)
+        # With equal halves, the projections of the contribution are zero.
+        sketch = blake3(access_key).digest(SKETCH_BYTES // 2) * 2
+        return control.Held(pin, 0.0, access_key, _CONTRIBUTION_BYTES, seeds, sketch)
 
     def _create_hello(self) -> control.Hello:
         link = self._setup.links[self._name]
@@ -166,7 +182,7 @@ class SimulatedClinic:
             self._setup.genesis.model,
             True,
             list(map(self._describe_pin, self._pins)),
-            unmasking_key=_UNMASKING_KEY,
+            unmasking_key=self._unmasking_key,
         )
 
     def _resume_session(self, welcome: control.Welcome) -> None:
@@ -180,7 +196,9 @@ class SimulatedClinic:
         order = [expert for expert in opening.upload_order if expert in contributed]
         usage = None if self._has_sent_usage else self._experts.used
         self._has_sent_usage = True
-        self._link.send_message(control.Intent(opening.round, contributed, [], usage), 0.0)
+        self._link.send_message(
+            control.Intent(opening.round, contributed, [], usage, sorted(contributed)), 0.0
+        )
         uploads = {expert: (self._heads[expert].version, 0) for expert in order}
         self._step_author(author.RoundStarted(opening.round, uploads))
         training_s = self._random.uniform(0.5, 1.5) * _TRAINING_S
@@ -207,6 +225,7 @@ class SimulatedClinic:
         digest = compute_digest(f"{self._name}:{expert}:{head.version}".encode())
         declaration = control.Declaration(expert, head.version, head.digest, digest, count)
         submission = author.Submission(declaration, declaration.get_pin(self._name), 0, round_number)
+        submission.holder_keys = () if self._setup.genesis.is_masked else None
         self._step_author(author.Submitted(submission))
 
     def _step_author(self, event: author.Event) -> None:
@@ -215,8 +234,12 @@ class SimulatedClinic:
             match effect:
                 case author.Send(message, delay_s):
                     self._link.send_message(message, delay_s)
+                case author.Mask(submission, holder_keys):
+                    masking, digest = Masking(tuple(holder_keys), _UNIT, 0), self._random.randbytes(32).hex()
+                    declaration = replace(submission.declaration, digest=digest, masking=masking, norm=_NORM)
+                    self._loop.call_soon(self._step_author, author.Masked(submission, declaration))
                 case author.Fsync(submission):
-                    self._pins.add(submission.pin)
+                    self._pins[submission.pin] = 0
                     self._loop.call_soon(self._step_author, author.Fsynced(submission, None))
                 case author.Upload(submission):
                     self._uplink_free_at = max(self._uplink_free_at, now) + self._upload_s
@@ -224,7 +247,9 @@ class SimulatedClinic:
 
     def _finish_upload(self, submission: author.Submission) -> None:
         for peer in submission.candidates[:ROOT_COUNT]:
-            self._store_pin(peer.name, submission.pin)
+            masking = submission.declaration.masking
+            seeds = get_share_seeds(masking.key_holders.index(peer.name) % SHARE_COUNT) if masking else 0
+            self._store_pin(peer.name, submission.pin, seeds)
         self._step_author(author.Uploaded(submission, 2))
         if submission.outcome is None:
             self._loop.call_at(submission.due_at, self._step_author, author.Tick(submission.due_at))
@@ -258,11 +283,13 @@ async def run_clinics(setup: Setup, driver_index: int, wait_for_drivers: Callabl
 
     async def receive_pins(reader: asyncio.StreamReader, _: asyncio.StreamWriter) -> None:
         async for line in reader:
-            holder, pin = _STORE_DECODER.decode(line)
-            clinics[holder].hold_pin(pin)
+            holder, pin, known_seeds = _STORE_DECODER.decode(line)
+            clinics[holder].hold_pin(pin, known_seeds)
 
-    def store_pin(holder: str, pin: Pin) -> None:
-        streams[setup.get_driver_index(holder)][1].write(msgspec.json.encode((holder, pin)) + b"\n")
+    def store_pin(holder: str, pin: Pin, known_seeds: int) -> None:
+        streams[setup.get_driver_index(holder)][1].write(
+            msgspec.json.encode((holder, pin, known_seeds)) + b"\n"
+        )
 
     async with await asyncio.start_unix_server(receive_pins, setup.get_socket_path(driver_index)):
         wait_for_drivers()

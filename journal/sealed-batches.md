@@ -25,6 +25,15 @@ lineage's last save, so it usually costs no commit of its own, and delays the op
 A coefficient may exceed 1 for a contribution so small that its multiplier is the minimum of 1. Lowering the sum's unit instead would let one clinic
 with a tiny unit shrink the whole batch.
 
+**Cost.** `python -m benchmarks.control_plane --clinics 300 --rounds 3 --no-recovery`, one run each on a shared machine, with 2,400 contributions a round:
+
+| | Server bytes a round | Coordinator CPU | Served p99 |
+|---|---|---|---|
+| Unmasked | 11.8 MB | 1.07 s | 2.33 s |
+| Masked | 13.2 MB | 1.18 s | 2.30 s |
+
+That is 590 bytes a contribution, of which the three sketches are 384. Its simulated clinics open no sum, so the time is only that of the control messages.
+
 ## Key shares
 
 A clinic with two different shares has all three seeds. A coordinator that chose a substitute in memory could be replaced by one that chooses another index for

@@ -16,6 +16,8 @@ from peermoe.transport.limiter import (
 
 # Typical IP-level bytes in a round, ledger replication included; see journal/byte-limiter.md.
 _CLINIC_BYTES, _CONTRIBUTION_BYTES, _MERGE_BYTES, _HEAD_BYTES = 8_000, 1_200, 1_500, 150
+# A masked contribution's sketches, key holders and seal; see journal/sealed-batches.md.
+_MASKING_BYTES = 600
 
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
@@ -78,8 +80,9 @@ def check_model_size(
     """Refuse a new network whose rounds would wait for tokens. An existing one only runs more slowly."""
     spec, clinic_bytes = genesis.model, compute_clinic_allowance(genesis)
     merge_count = min(clinic_count * spec.experts_per_round, spec.expert_count)
+    contribution_bytes = _CONTRIBUTION_BYTES + genesis.is_masked * _MASKING_BYTES
     round_bytes = clinic_count * (
-        _CLINIC_BYTES + min(spec.experts_per_round, merge_count) * _CONTRIBUTION_BYTES
+        _CLINIC_BYTES + min(spec.experts_per_round, merge_count) * contribution_bytes
     ) + merge_count * (_MERGE_BYTES + clinic_count * _HEAD_BYTES)
     if update_layout.element_count:
         round_bytes += (MIN_TERM_COUNT + MASK_SUM_COUNT) * 4 * update_layout.element_count
