@@ -25,6 +25,10 @@ lineage's last save, so it usually costs no commit of its own, and delays the op
 A coefficient may exceed 1 for a contribution so small that its multiplier is the minimum of 1. Lowering the sum's unit instead would let one clinic
 with a tiny unit shrink the whole batch.
 
+**A wrong guess.** Omitting a stalled batch from later plans seemed enough. In a simulated 5/7 split of the peers, a batch was sealed across both sides before the split was
+known, and its lineage merged nothing until the links returned: five of the seven had used their one contribution on the head. After two rounds without a merge, such a head now gets an
+empty version. Not sooner, because those authors then train on the same weights again, and two sums of similar updates reveal more about their difference.
+
 **Cost.** `python -m benchmarks.control_plane --clinics 300 --rounds 3 --no-recovery`, one run each on a shared machine, with 2,400 contributions a round:
 
 | | Server bytes a round | Coordinator CPU | Served p99 |

@@ -247,6 +247,16 @@ def test_stalled_batch_does_not_block_a_later_one():
     assert len(network.list_records(records.BatchSealed)) == 2
 
 
+def test_authors_of_a_batch_that_stays_stalled_contribute_again(sealed):
+    for expected_number in (0, 1):
+        sealed.report_blob("c4", control.Held(Pin(0, 0, create_digest(0))))
+        sealed.report_blob("c5", control.Held(Pin(0, 0, create_digest(0))))
+        sealed.open_next_round()
+        assert sealed.state.get_head(0).number == expected_number
+        sealed.announce_experts(AUTHORS)
+    assert all(sealed.get_latest(control.Assignment)[name].holders for name in AUTHORS)
+
+
 def test_outbound_author_supplies_a_share_when_a_holder_fails_during_the_merge(network):
     network.announce_experts(AUTHORS)
     network.save_contributions(AUTHORS, HOLDERS, copy_count=2)

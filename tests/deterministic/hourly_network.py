@@ -150,7 +150,9 @@ class HourlyNetwork:
         ]
         times_s = sorted(entry.done_s or result.duration_s for entry in entries)
         spec = core.view.state.genesis.model
-        expected_count = len(entries) * min(spec.experts_per_round, spec.expert_count)
+        # A clinic that is recruited for leftover work trains more experts.
+        selected_count = min(spec.experts_per_round, spec.expert_count)
+        expected_count = sum(max(entry.contribution_count, selected_count) for entry in entries)
         return RoundTimes(
             times_s[math.ceil(0.99 * len(times_s)) - 1],
             result.duration_s,

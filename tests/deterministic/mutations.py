@@ -310,7 +310,7 @@ ADDITION_MUTATIONS = {
 # The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
 # product can make one stale, which only costs time.
 EXPOSING_SEEDS = {
-    "second-key-share": 6,
+    "second-key-share": 2,
     "seal-forgotten": 2,
     "majority-promise": 6,
     "lease-never-lapses": 2,

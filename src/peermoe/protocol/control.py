@@ -141,8 +141,8 @@ class Intent(_Message, frozen=True):
     # None if unchanged since the last Intent on this connection, except in the first of a series of
     # selections without experts. Always None if the selection has failed.
     usage: dict[int, Count] | None
-    # The experts that the clinic expects to select in the next round.
-    next_experts: list[int] = []
+    # The experts that the clinic expects to select in the next round. None if it has made no selection.
+    next_experts: list[int] | None = None
 
 
 class Withdraw(_Message, frozen=True):

@@ -214,7 +214,7 @@ class RoundCore:
         if is_idle and not self._has_reported_idle:
             usage = selection.usage
         self._has_reported_idle = is_idle
-        next_experts = sorted(selection.next_experts)
+        next_experts = sorted(selection.next_experts) if selection.shared else None
         return Intent(self.round_number, selection.example_counts, sorted(self.followed), usage, next_experts)
 
     def _advance_closing(self, closing: RoundClosing) -> Iterator[Effect]:

@@ -60,9 +60,10 @@ class AuthorAdmission:
         ]
 
     def add_forecast(self, member: Member, intent: Intent) -> None:
-        """A trainer that selects nothing may have failed, or may still be loading its notes."""
-        if intent.next_experts or not (member.health and member.health.is_training):
-            self._forecasts[member.name] = intent.round + 1, intent.next_experts
+        """A trainer without usage may still be loading its notes."""
+        is_trainer = member.usage or (member.health and member.health.is_training)
+        if not is_trainer or (member.usage and intent.next_experts is not None):
+            self._forecasts[member.name] = intent.round + 1, intent.next_experts or []
 
     def start_round(self, is_training: bool, is_resumed: bool) -> None:
         """The unsealed contributions of a resumed round have their other authors already."""

@@ -13,6 +13,7 @@ from peermoe.matching.protocol import Cohorts, Move, Split
 
 # Versions expire only through merges, so clients cause at most this many empty ones in a row.
 _MAX_EMPTY_VERSION_COUNT = 16
+_MAX_STALLED_BATCH_COUNT = 2
 
 
 def describe_cohorts(state: LedgerState) -> Cohorts:
@@ -88,16 +89,16 @@ def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
 
 
 def renumber_heads(context: Context, repairer: Repairer, *, may_commit: bool) -> None:
-    """Give a new number to each head that is below its required one, or has only retired contributions.
+    """Give a new number to each head that is below its required one, or has a blocked author.
 
     A name has one contribution on each base, so it could not contribute again until another's merge.
     Without `may_commit`, this only requests the copies that the new version needs.
     """
     state = context.state
-    for lineage in state.lineages:
+    for lineage, chain in state.lineages.items():
         head = state.get_head(lineage)
         is_required = head.number < context.required_numbers.get(lineage, 0)
-        if not (is_required or _has_blocked_author(state, lineage)):
+        if not (is_required or ((may_commit or not chain.pending) and _has_blocked_author(state, lineage))):
             continue
         if (holders := repairer.gather_holders(lineage, head)) and may_commit:
             _commit_empty_version(context, lineage, head, holders)
@@ -105,13 +106,20 @@ def renumber_heads(context: Context, repairer: Repairer, *, may_commit: bool) ->
 
 
 def _has_blocked_author(state: LedgerState, lineage: int) -> bool:
-    """Whether a member's contribution on the head is retired, and no other can be merged without it."""
+    """Whether a member's contribution on the head is retired, or is in a batch that has stalled."""
     chain, head = state.lineages[lineage], state.get_head(lineage)
-    return all(item.record.masking and not item.batch for item in chain.pending.values()) and any(
-        state.get_lineage(name, chain.expert) == lineage
-        and not state.find_pending(name, chain.expert, head.number)
-        for name in head.authors
-    )
+    if not all(item.record.masking for item in chain.pending.values()):
+        return False
+    # Most stalls end in the next round. With many batches or full disks, more work would not help.
+    if chain.batches and (
+        chain.merged_round >= state.round_number - 1
+        or len(chain.batches) > _MAX_STALLED_BATCH_COUNT
+        or state.retention_limit is not None
+    ):
+        return False
+    members = (name for name in head.authors if state.get_lineage(name, chain.expert) == lineage)
+    contributions = (state.find_pending(name, chain.expert, head.number) for name in members)
+    return any(item is None or item.batch for item in contributions)
 
 
 def move_clinics(context: Context, expert: int, lineage: int, clinics: Sequence[str]) -> None:

@@ -490,7 +490,7 @@ class CoordinatorMachine:
 
     def _handle_intent(self, member: Member, intent: control.Intent) -> None:
         self._check_experts(
-            [*intent.example_counts, *intent.followed, *intent.next_experts, *(intent.usage or ())],
+            [*intent.example_counts, *intent.followed, *(intent.next_experts or ()), *(intent.usage or ())],
             allows_shared=False,
         )
         if intent.usage is not None:
