@@ -24,6 +24,8 @@ that it lacks, so the ledger needs no progress marker: a crash, a split and a ro
 - Deleting `defers_parent_remainder` too looked possible. It is what lets an expert merge while all holders of its rounding error are absent
   ([that bug](bugs/offline-holders-freeze-expert.md)), and the migration needs the same list for an absent holder. It stays.
 - The formula is exact only outside the buffers. A merge omits those of late contributions on purpose, and the formula would add them back.
+- Only 0.2's deferred remainders were migrated at first. Killing released clusters at random moments showed heads of 0.1.0 up to 75% from their
+  sum, because that release kept the same work in the version's own remainder. The upgrade now lists those too. What 0.1.0 dropped at a split is gone.
 - A migration after round N first had `round` N, which made `rollback --round N` restore other weights than that round had ended with.
 
 **Measured.** `tests/upgrade/test_lowrank_migration.py` lets 033d81e write the state: 6 clinics, 1 MB experts, with saved, unsaved and merged

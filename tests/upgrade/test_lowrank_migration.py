@@ -70,17 +70,18 @@ def read_heads(cluster):
     return ledger, [(head, read_weights(cluster, head.expert, head.number)) for head in heads]
 
 
-def measure_errors(cluster, initial, delta_directory):
+def measure_errors(cluster, delta_directory):
     """Return each head's distance from the sum of coefficient x delta, relative to that sum."""
     ledger, heads = read_heads(cluster)
-    errors = []
+    model, errors = SyntheticModel(msgspec.convert(ledger.records[0]["model"], ModelSpec)), []
     for head, weights in heads:
         expected = sum(
             coefficient * np.load(delta_directory / f"{ledger.contributions[key].record['digest']}.npy")
             for version in head.iterate_ancestry()
             for key, coefficient in version.coefficients.items()
         )
-        errors.append(np.linalg.norm(weights - initial[head.expert] - expected) / np.linalg.norm(expected))
+        initial = model.create_initial_weights(head.expert)["weight"].ravel()
+        errors.append(np.linalg.norm(weights - initial - expected) / np.linalg.norm(expected))
     return errors
 
 
@@ -98,12 +99,37 @@ def drain_network(cluster):
     pause_training(cluster)
 
 
-def test_migration_survives_a_crash_an_absent_holder_and_a_rollback(extract_commit, tmp_path, monkeypatch):
-    source_directory = shutil.copytree(extract_commit("033d81e") / "src", tmp_path / "src")
+def copy_patched_source(directory, tmp_path, names):
+    """Return the copy's directory, and that of the deltas."""
+    source_directory = shutil.copytree(directory / "src", tmp_path / "src")
     (delta_directory := tmp_path / "deltas").mkdir()
-    for name, patch in PATCHES.items():
+    for name in names:
         with (source_directory / "peermoe" / name).open("a") as file:
-            file.write(patch.replace("{directory}", str(delta_directory)))
+            file.write(PATCHES[name].replace("{directory}", str(delta_directory)))
+    return source_directory, delta_directory
+
+
+def test_remainders_of_0_1_0_enter_the_weights_after_all_nodes_were_killed(
+    extract_commit, tmp_path, monkeypatch
+):
+    source_directory, delta_directory = copy_patched_source(
+        extract_commit("5fe5481"), tmp_path, ["clinic/author.py"]
+    )
+    cluster = LocalCluster(tmp_path, *OPTIONS, inbound_count=5)
+    with monkeypatch.context() as released:
+        released.setenv("PYTHONPATH", str(source_directory))
+        with cluster:
+            cluster.wait_for_round(3)
+            cluster.kill_nodes(*cluster.nodes)
+    cluster.arguments.append("--no-train")
+    with cluster:
+        drain_network(cluster)
+        assert max(measure_errors(cluster, delta_directory)) < TOLERANCE
+        run_peermoe("audit", "--cluster", cluster.manifest_file)
+
+
+def test_migration_survives_a_crash_an_absent_holder_and_a_rollback(extract_commit, tmp_path, monkeypatch):
+    source_directory, delta_directory = copy_patched_source(extract_commit("033d81e"), tmp_path, PATCHES)
     cluster = LocalCluster(tmp_path, *OPTIONS, inbound_count=5)
 
     with monkeypatch.context() as released:
@@ -112,23 +138,21 @@ def test_migration_survives_a_crash_an_absent_holder_and_a_rollback(extract_comm
             cluster.wait_for_round(3)
             last_round = pause_training(cluster)["round"]
             cluster.post_json(COORDINATOR, "/v1/releases", {"name": "v1"})
-            genesis, *records = cluster.read_ledger()
+            records = cluster.read_ledger()
             released_weights = [weights for _, weights in read_heads(cluster)[1]]
-    model = SyntheticModel(msgspec.convert(genesis["model"], ModelSpec))
-    initial = [model.create_initial_weights(expert)["weight"].ravel() for expert in EXPERTS]
     saved = [record for record in records if record["type"] == "remainder_saved"]
     assert {record["version"] for record in saved if record["expert"] == UNCOMPUTED_EXPERT} == {1}
 
     cluster.arguments.append("--no-train")
     with cluster:
         assert cluster.wait_for_ready(COORDINATOR)["unmerged_contribution_count"] >= 6
-        assert min(measure_errors(cluster, initial, delta_directory)) > 30 * TOLERANCE
+        assert min(measure_errors(cluster, delta_directory)) > 30 * TOLERANCE
         cluster.arm_crash(COORDINATOR, "coordinator.after_version_commit")
         cluster.post_json(COORDINATOR, "/v1/resume")
         cluster.wait_for_exit(COORDINATOR)
         cluster.start_node(COORDINATOR)
         drain_network(cluster)
-        assert max(measure_errors(cluster, initial, delta_directory)) < TOLERANCE
+        assert max(measure_errors(cluster, delta_directory)) < TOLERANCE
         late_saves = cluster.read_ledger("contribution_saved", after=records[-1]["sequence"])
         assert (READER, UNSAVED_EXPERT) in {(record["clinic"], record["expert"]) for record in late_saves}
 
@@ -138,7 +162,7 @@ def test_migration_survives_a_crash_an_absent_holder_and_a_rollback(extract_comm
                 assert np.array_equal(weights, expected)
         cluster.kill_nodes(absent := saved[-1]["holders"][0])
         drain_network(cluster)
-        assert max(measure_errors(cluster, initial, delta_directory)) < TOLERANCE
+        assert max(measure_errors(cluster, delta_directory)) < TOLERANCE
         cluster.start_node(absent)
         run_peermoe("audit", "--cluster", cluster.manifest_file)
         sequence = cluster.wait_for_ready(COORDINATOR)["sequence"]

@@ -28,7 +28,7 @@ class MergeInputs(msgspec.Struct, kw_only=True):
 class Remainder(msgspec.Struct):
     """Merged work that some versions' weights lack. It is the sum of its digests, or else of `inputs`.
 
-    Only release 0.2 left inputs and tails. Otherwise it is a rounding error that had no live holder.
+    Unless an earlier release has left it, it is a rounding error that had no live holder.
     """
 
     inputs: MergeInputs | None = None
@@ -49,6 +49,11 @@ class BlobTable(msgspec.Struct):
     remainders: dict[str, Remainder] = msgspec.field(default={}, name="by_id")
     # By digest.
     blobs: dict[str, HeldBlob] = {}
+
+    def is_released(self, remainder_id: str) -> bool:
+        """Whether an earlier release has left the remainder. The upgrade names some by their digests."""
+        remainder = self.remainders[remainder_id]
+        return bool(remainder.inputs or remainder.tail_digest) or remainder_id == remainder.lead_digest
 
     def set_blob(self, digest: str, size: int, holders: tuple[str, ...]) -> str:
         self.blobs[digest] = HeldBlob(digest, size, holders)

@@ -8,6 +8,7 @@ from typing import ClassVar, NoReturn
 import msgspec
 
 from peermoe.blobs import merge_rule
+from peermoe.blobs.codec import LOW_RANK
 from peermoe.errors import RefusalError
 from peermoe.ledger import records, seals
 from peermoe.ledger.api_tokens import TokenIndex
@@ -477,6 +478,16 @@ class LedgerState(msgspec.Struct, kw_only=True):
             for version in sorted(self.list_held_versions(expert), key=lambda item: item.number):
                 for digest, size in version.list_blobs().items() if version.holders else ():
                     self._set_holders(expert, digest, version.holders, size, is_copied=False)
+                # Under `lowrank`, one with a recorded size may have most of its merges' large matrices.
+                if (
+                    self.genesis.encoding == LOW_RANK
+                    and version.remainder_size
+                    and (key := version.remainder_digest)
+                ):
+                    self.blob_tables.setdefault(expert, BlobTable()).remainders[key] = Remainder(
+                        lead_digest=key
+                    )
+                    version.remainder_digest, version.remainder_ids = None, (*version.remainder_ids, key)
 
     def _set_holders(
         self, expert: int, digest: str, holders: tuple[str, ...], size: int = 0, is_copied: bool = True

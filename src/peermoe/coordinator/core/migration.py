@@ -1,4 +1,4 @@
-"""Before a round opens, has roots add the remainders that release 0.2 has deferred to each head.
+"""Before a round opens, has roots add the remainders that earlier releases have left to each head.
 
 Each addition is one version, whose record lists the remainders. So a restart repeats none and skips none, and
 a rollback to an earlier version brings them back. See journal/migration.md.
@@ -64,18 +64,17 @@ class MigrationTracker:
             self._state.lineages[lineage].expert,
             self._state.get_head(lineage),
         )
-        remainders = self._state.get_blob_table(expert).remainders
+        table = self._state.get_blob_table(expert)
         terms = {
             key: found
             for key in head.remainder_ids
-            if (inputs := remainders[key].inputs) and (found := self._find_terms(expert, inputs))
+            if (inputs := table.remainders[key].inputs) and (found := self._find_terms(expert, inputs))
         }
         computed = find_remainders(context, expert, head)
-        has_tail = any(remainders[key].tail_digest for key in computed.added_ids)
         parent = find_source(
             context, expert, head.blob_digest, head.package_size or context.codec.layout.file_size
         )
-        if not (parent and (terms or has_tail)):
+        if not (parent and (terms or any(map(table.is_released, computed.added_ids)))):
             return
         # They have most of the inputs, and the lineage's next merge prefers them too.
         holders = [peer.name for peer in parent.holders if context.fleet.can_hold(peer.name)]

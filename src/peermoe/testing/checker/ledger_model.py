@@ -12,6 +12,7 @@ from peermoe.testing.checker.report import Report
 SHARED = -1
 _NAMED_EXPERTS = {"shared": SHARED, "frozen": -2}
 MAX_MERGES_BEHIND = 8
+MIGRATION_PROTOCOL = 4
 # A merge that was planned while a remainder's holders were away need not add it.
 MAX_SKIPPING_MERGES = 3
 
@@ -85,6 +86,8 @@ class LedgerModel:
         # By (expert, remainder id): the sequence of the merge that could not add it.
         self.deferred_remainders: dict[tuple[int, str], int] = {}
         self._round = 0
+        self._protocol_version = MIGRATION_PROTOCOL
+        self._sized_remainders: set[str] = set()
         self._assignments: dict[tuple[str, int], int] = {}  # the lineage by clinic and expert, once moved
         self._split_sources: dict[tuple[int, int], int] = {}
 
@@ -144,6 +147,8 @@ class LedgerModel:
                 self._reject_record("P1 contribution_lost", f"retires {record['contribution_id']}")
                 self.unmerged.pop(record["contribution_id"], None)
                 self._release_claim(record["contribution_id"])
+            case "epoch_started":
+                self._start_epoch(record.get("protocol_version") or 0)
             case "lineage_split":
                 self._split_sources[get_expert(record), record["lineage"]] = record["source"]
             case "lineage_closed":
@@ -175,6 +180,16 @@ class LedgerModel:
             initial = Version(expert, 0, expert, digest, record["sequence"])
             self.versions[expert] = {0: initial}
             self.heads[expert] = {expert: initial}
+
+    def _start_epoch(self, protocol_version: int) -> None:
+        """The upgrade of a `lowrank` network lists each remainder with a size under its digest."""
+        is_upgrade = self._protocol_version < MIGRATION_PROTOCOL <= protocol_version
+        self._protocol_version = protocol_version
+        for versions in self.versions.values() if is_upgrade and self.encoding == "lowrank" else ():
+            for version in versions.values():
+                if (digest := version.remainder_digest or "") in self._sized_remainders:
+                    version.remainder_digest, version.remainder_ids = None, version.remainder_ids | {digest}
+                    self.deferred_remainders[version.expert, digest] = self.last_sequence
 
     def _join_clinic(self, clinic: str) -> None:
         min_versions = {
@@ -250,6 +265,8 @@ class LedgerModel:
         parent = versions.get(record["parent_version"])
         version = Version(expert, number, lineage, record["digest"], record["sequence"], parent)
         version.remainder_digest = record.get("remainder_digest")
+        if self._protocol_version < MIGRATION_PROTOCOL and record.get("remainder_size"):
+            self._sized_remainders.add(record["remainder_digest"])
         versions[number] = heads[lineage] = version
         if head:
             self._release_claim((expert, head.number))
@@ -272,7 +289,9 @@ class LedgerModel:
             self._check_remainder(version, version.parent)
 
     def _check_remainder(self, version: Version, source: Version) -> None:
-        if version.remainder_digest != source.remainder_digest and not source.is_remainder_lost:
+        # Release 0.1.0 dropped it.
+        is_required = self._protocol_version and not source.is_remainder_lost
+        if is_required and version.remainder_digest != source.remainder_digest:
             self._reject_record("P2 remainder_dropped", f"lacks the remainder of version {source.number}")
 
     def _defer_remainders(self, version: Version, record: Record) -> None:
