@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import openapi_spec_validator
@@ -15,7 +17,7 @@ from peermoe.cli.node_api import create_api, load_node_config
 from peermoe.client import ApiError, Client
 from tests.support.certificates import append_tls_table, write_server_certificate
 from tests.support.cluster import COORDINATOR
-from tests.support.commands import send_request
+from tests.support.commands import send_request, wait_until
 from tests.support.deployment import Deployment
 from tests.transport.nodes import find_free_address
 
@@ -119,7 +121,7 @@ def test_health_and_openapi_need_no_token(deployment):
     ]
 
 
-def test_metrics_pass_promtool(deployment):
+def test_metrics_and_alert_rules_pass_promtool(deployment):
     promtool = shutil.which("promtool", path=f"{os.path.dirname(sys.executable)}:{os.environ['PATH']}")
     if promtool is None:
         pytest.skip("promtool is not installed")
@@ -127,3 +129,12 @@ def test_metrics_pass_promtool(deployment):
         metrics = deployment.send_request(name, "GET", "/metrics").body
         result = subprocess.run([promtool, "check", "metrics"], input=metrics, capture_output=True)
         assert (result.returncode, result.stderr.decode()) == (0, "")
+    rules = Path(__file__).parents[2] / "deploy" / "alerts.yml"
+    subprocess.run([promtool, "check", "rules", "--lint-fatal", rules], check=True)
+    names = set(re.findall(r"peermoe_\w+", rules.read_text()))
+    deployment.post_json(COORDINATOR, "/v1/rounds")
+    wait_until(
+        lambda: names <= set(deployment.send_request(COORDINATOR, "GET", "/metrics").body.decode().split()),
+        60,
+        "every metric of the rules",
+    )

@@ -198,6 +198,8 @@ class RoundDriver:
             exchange.peak_slot_count,
             report.match_report,
             report.comparison,
+            report.quality,
+            report.shifts,
         )
         self._reported_upload_bytes, model.refresh_bytes, exchange.peak_slot_count = upload_bytes, 0, 0
         self._context.link.send_message(finished, 0.0)

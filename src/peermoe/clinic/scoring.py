@@ -1,59 +1,87 @@
 """Scores a round's model on the clinic's test notes, beside the approved one."""
 
 import threading
-from typing import Final
+from typing import Final, NamedTuple
+
+import numpy as np
 
 from peermoe.clinic.core.round import Report
+from peermoe.clinic.shifts import ShiftDetector
 from peermoe.data.notes import Notes
-from peermoe.model.evaluation import OutcomeCounts, count_outcomes, sum_outcomes
-from peermoe.protocol.reports import ChannelComparison
+from peermoe.model.evaluation import OutcomeCounts, count_outcomes
+from peermoe.model.prediction import ABSTAINED, concatenate_predictions
+from peermoe.protocol.reports import ChannelComparison, Quality
 from peermoe.serving.bundle import Bundle
 
 _BATCH_LENGTH: Final = 1024
-# A rate of fewer notes would reveal single notes' labels.
-_MIN_URGENT_COUNT: Final = 5
+# A figure of fewer notes would reveal single notes' labels.
+_MIN_NOTE_COUNT: Final = 5
+_MIN_PROBABILITY: Final = 1e-9
+
+
+class _Score(NamedTuple):
+    counts: OutcomeCounts
+    accuracy: float
+    quality: Quality
 
 
 class Scorer:
     """`score_bundle` runs on the trainer's thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, label_count: int) -> None:
         self.approved: Bundle | None = None
+        self._label_count = label_count
+        self._detector = ShiftDetector(label_count)
         # The approved model's score changes only with the promotion or the notes.
-        self._approved_score: tuple[object, Notes, OutcomeCounts] | None = None
+        self._approved_score: tuple[object, Notes, _Score] | None = None
 
-    def score_bundle(self, bundle: Bundle, notes: Notes, is_superseded: threading.Event) -> Report:
-        if not (latest := self._count_outcomes(bundle, notes, is_superseded)):
-            return Report()
-        accuracy, approved, cached = (
-            latest.correct_count / latest.note_count,
-            self.approved,
-            self._approved_score,
+    def score_bundle(
+        self, bundle: Bundle, test: Notes | None, train: Notes | None, is_superseded: threading.Event
+    ) -> Report:
+        latest = test and self._score_notes(bundle, test, is_superseded)
+        shifts = self._detector.list_shifts(
+            latest.counts if latest else None, train.label_indices if train else ()
         )
+        if not (test and latest):
+            return Report(shifts=shifts)
+        comparison = self._compare_channels(latest, test, is_superseded)
+        return Report(latest.accuracy, comparison=comparison, quality=latest.quality, shifts=shifts)
+
+    def _compare_channels(
+        self, latest: _Score, notes: Notes, is_superseded: threading.Event
+    ) -> ChannelComparison | None:
+        approved, cached = self.approved, self._approved_score
         if not (approved and approved.promotion):
-            return Report(accuracy)
+            return None
         is_cached = cached and cached[0] == approved.promotion and cached[1] is notes
-        counts = cached[2] if cached and is_cached else self._count_outcomes(approved, notes, is_superseded)
-        if not counts:
-            return Report(accuracy)
-        self._approved_score, urgent_count = (approved.promotion, notes, counts), counts.urgent_count
-        comparison = ChannelComparison(
-            approved.promotion.release,
-            (counts.correct_count / counts.note_count, accuracy),
-            (counts.under_triaged_count / urgent_count, latest.under_triaged_count / urgent_count)
-            if urgent_count >= _MIN_URGENT_COUNT
-            else None,
-        )
-        return Report(accuracy, comparison=comparison)
+        score = cached[2] if cached and is_cached else self._score_notes(approved, notes, is_superseded)
+        if not score:
+            return None
+        self._approved_score = approved.promotion, notes, score
+        old_rate, new_rate = score.quality.under_triage_rate, latest.quality.under_triage_rate
+        rates = None if old_rate is None or new_rate is None else (old_rate, new_rate)
+        return ChannelComparison(approved.promotion.release, (score.accuracy, latest.accuracy), rates)
 
-    def _count_outcomes(
-        self, bundle: Bundle, notes: Notes, is_superseded: threading.Event
-    ) -> OutcomeCounts | None:
-        parts, urgent_indices = [], getattr(bundle.trainer, "urgent_indices", ())
+    def _score_notes(self, bundle: Bundle, notes: Notes, is_superseded: threading.Event) -> _Score | None:
+        parts = []
         for start in range(0, len(notes.texts), _BATCH_LENGTH):
             if is_superseded.is_set():
                 return None
-            rows = slice(start, start + _BATCH_LENGTH)
-            predictions = bundle.predict_notes(notes.texts[rows])[1]
-            parts.append(count_outcomes(predictions, notes.label_indices[rows], urgent_indices))
-        return sum_outcomes(parts) if parts else None
+            parts.append(bundle.predict_notes(notes.texts[start : start + _BATCH_LENGTH])[1])
+        if not parts:
+            return None
+        predictions = concatenate_predictions(parts, self._label_count)
+        counts = count_outcomes(
+            predictions, notes.label_indices, getattr(bundle.trainer, "urgent_indices", ())
+        )
+        rows = np.flatnonzero(predictions.label_indices != ABSTAINED)
+        probabilities = predictions.probabilities[rows, np.asarray(notes.label_indices)[rows]]
+        losses = -np.log(np.clip(probabilities, _MIN_PROBABILITY, 1))
+        quality = Quality(
+            float(losses.mean()) if len(rows) >= _MIN_NOTE_COUNT else None,
+            counts.under_triaged_count / counts.urgent_count
+            if counts.urgent_count >= _MIN_NOTE_COUNT
+            else None,
+            counts.abstained_count / counts.note_count,
+        )
+        return _Score(counts, counts.correct_count / counts.note_count, quality)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import threading
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
@@ -68,7 +69,7 @@ class Training:
         self._model = model
         self.adopted: LoadedNotes | None = None
         self.reporter = health
-        self.scorer = Scorer()
+        self.scorer = Scorer(len(context.genesis.model.labels))
         self._checked_shared: Tensors | None = None
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
@@ -284,9 +285,12 @@ class Training:
                 report = create_signature_report(
                     signatures, closing.signature_request, self._context.genesis.model
                 )
-            notes = self.adopted and self.adopted.test
-            scores = self.scorer.score_bundle(bundle, notes, is_superseded) if bundle and notes else Report()
-            return Report(scores.accuracy, report, scores.comparison)
+            if not (bundle and self.adopted):
+                return Report(match_report=report)
+            scores = self.scorer.score_bundle(
+                bundle, self.adopted.test, self.ingestion.train_notes, is_superseded
+            )
+            return dataclasses.replace(scores, match_report=report)
 
         try:
             return await self.run_trainer(compute_report)

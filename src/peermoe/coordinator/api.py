@@ -127,6 +127,8 @@ class CoordinatorApi:
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
             metrics["catching_up_witness_count"] = len(status.catching_up_witnesses)
             metrics["problems_total"] = self._service.get_core().view.problem_count
+            self.recorder.update_history()
+            metrics |= self.recorder.history.compute_metrics()
         if self._service.results:
             result = self._service.results[-1]
             metrics["last_round_duration_seconds"] = result.duration_s

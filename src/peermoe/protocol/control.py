@@ -25,7 +25,7 @@ from peermoe.masking.shares import SeedSet, ShareIndex
 from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
 from peermoe.model.protocol import ModelSpec
-from peermoe.protocol.reports import ChannelComparison
+from peermoe.protocol.reports import ChannelComparison, Quality, Shift
 from peermoe.transport.endpoint import Peer
 
 MAX_RECEIPT_DELAY_S = 2.5
@@ -248,6 +248,8 @@ class Finished(_Message, frozen=True):
     peak_upload_slots: Count
     match_report: MatchReport
     comparison: ChannelComparison | None = None
+    quality: Quality | None = None
+    shifts: Annotated[tuple[Shift, ...], Meta(max_length=3)] = ()
 
 
 class Prefetched(_Message, frozen=True):

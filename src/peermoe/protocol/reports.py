@@ -1,10 +1,11 @@
 """What the coordinator's HTTP API reports about rounds and the fleet."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
 _Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
+Shift = Literal["accuracy", "abstentions", "label_mix"]
 
 
 class ChannelComparison(msgspec.Struct, frozen=True, array_like=True):
@@ -13,6 +14,15 @@ class ChannelComparison(msgspec.Struct, frozen=True, array_like=True):
     release: Annotated[str, msgspec.Meta(max_length=200)]
     accuracies: tuple[_Rate, _Rate]
     under_triage_rates: tuple[_Rate, _Rate] | None
+
+
+class Quality(msgspec.Struct, frozen=True, array_like=True):
+    """Of the newest model on a clinic's test notes, beside its accuracy."""
+
+    # The mean cross-entropy of the answered notes.
+    loss: Annotated[float, msgspec.Meta(ge=0, le=1000)] | None
+    under_triage_rate: _Rate | None
+    abstention_rate: _Rate
 
 
 class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
@@ -32,6 +42,8 @@ class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
     current_s: float | None = None
     accuracy: float | None = None
     comparison: ChannelComparison | None = None
+    quality: Quality | None = None
+    shifts: tuple[Shift, ...] = ()
     # Bytes sent to peers, and bytes of background refresh received, since its previous report.
     upload_bytes: int = 0
     refresh_bytes: int = 0

@@ -9,7 +9,7 @@ import msgspec
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.protocol import SHARED, HeldOutScore
 from peermoe.protocol.control import Head, Intent, RoundClosing, RoundOpen, Welcome, Withdraw
-from peermoe.protocol.reports import ChannelComparison
+from peermoe.protocol.reports import ChannelComparison, Quality, Shift
 from peermoe.serving.versions import ServedVersion
 
 
@@ -36,6 +36,8 @@ class Report:
     accuracy: float | None = None
     match_report: MatchReport = field(default_factory=MatchReport)
     comparison: ChannelComparison | None = None
+    quality: Quality | None = None
+    shifts: tuple[Shift, ...] = ()
 
 
 # Jobs: effects that are answered with `JobFinished`, unless they are cancelled.
@@ -231,7 +233,7 @@ class RoundCore:
     def _send_report(self, closing: RoundClosing, report: Report) -> Iterator[Effect]:
         match_report = msgspec.structs.replace(report.match_report, scores=self._scores)
         self._message, self._late_report, self._scores = None, Report(), {}
-        yield SendReport(closing.round, Report(report.accuracy, match_report, report.comparison))
+        yield SendReport(closing.round, replace(report, match_report=match_report))
         for expert in sorted({head.expert for head in closing.candidates} - self._fetching):
             self._fetching.add(expert)
             yield FetchCandidates([head for head in closing.candidates if head.expert == expert])

@@ -5,11 +5,21 @@ from collections.abc import Collection, Iterable, Mapping
 
 from peermoe.ledger.membership import count_majority, count_recovery_quorum
 from peermoe.protocol.control import Health
-from peermoe.protocol.reports import Status
+from peermoe.protocol.reports import Shift, Status
 
 _HOLDER_COUNT = 2
 _MAX_LISTED_COUNT = 10
+_SHIFT_TEXTS: dict[Shift, str] = {
+    "accuracy": "Accuracy on the test notes has fallen",
+    "abstentions": "Abstentions on the test notes have risen",
+    "label_mix": "The mix of labels in the training notes has changed",
+}
 _FATAL_PROBLEMS = ("missing", "empty", "unreadable")
+
+
+def _format_names(names: list[str]) -> str:
+    unlisted_count = len(names[_MAX_LISTED_COUNT:])
+    return ", ".join(names[:_MAX_LISTED_COUNT]) + (f" and {unlisted_count} more" if unlisted_count else "")
 
 
 def describe_witnesses(witnesses: Collection[str], hosts: Mapping[str, str]) -> str:
@@ -100,11 +110,17 @@ def list_input_warnings(reports: Mapping[str, Health | None]) -> list[str]:
         if len(counts) > 1:
             common_digest = max(counts, key=lambda digest: (counts[digest], not digest))
             names = [name for name, digest in digests.items() if digest != common_digest]
-            unlisted_count = len(names[_MAX_LISTED_COUNT:])
             warnings.append(
                 f"The setting `{setting}` differs from that of {counts[common_digest]} other clinics at "
-                + ", ".join(names[:_MAX_LISTED_COUNT])
-                + (f" and {unlisted_count} more" if unlisted_count else "")
+                + _format_names(names)
                 + ", so one note can get different answers. Use the same value in each clinic.toml."
             )
     return warnings
+
+
+def list_shift_warnings(shifts: Mapping[str, Collection[Shift]]) -> list[str]:
+    return [
+        f"{text} at {_format_names(names)}. Check the exports there."
+        for shift, text in _SHIFT_TEXTS.items()
+        if (names := sorted(name for name, items in shifts.items() if shift in items))
+    ]

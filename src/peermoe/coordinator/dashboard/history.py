@@ -13,7 +13,7 @@ from peermoe.errors import InputError
 from peermoe.ledger import records
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Health
-from peermoe.protocol.reports import ChannelComparison, RoundResult
+from peermoe.protocol.reports import ChannelComparison, Quality, RoundResult, Shift
 from peermoe.storage.json_files import read_json_file
 
 logger = logging.getLogger(__name__)
@@ -29,6 +29,8 @@ class ClinicHistory(msgspec.Struct, kw_only=True, gc=False):
     accuracy: float | None = None
     accuracy_round: int | None = None
     comparison: ChannelComparison | None = None
+    quality: Quality | None = None
+    shifts: tuple[Shift, ...] = ()
     # Those that it used in its last round.
     experts: tuple[int, ...] = ()
     # The last round in which it set out to contribute, and that round's counts.
@@ -64,6 +66,17 @@ class History(msgspec.Struct, kw_only=True):
             and self.rollback_round is not None
             and round_number <= self.rollback_round
         )
+
+    def compute_metrics(self) -> dict[str, float]:
+        """Return the means of the clinics' last scores, and how many report a shift."""
+        clinics = self.clinics.values()
+        qualities = [clinic.quality for clinic in clinics if clinic.quality]
+        columns = {name: [getattr(item, name) for item in qualities] for name in Quality.__struct_fields__}
+        metrics: dict[str, float] = {"shifted_clinic_count": sum(bool(clinic.shifts) for clinic in clinics)}
+        for name, values in (columns | {"accuracy": [clinic.accuracy for clinic in clinics]}).items():
+            if known := [value for value in values if value is not None]:
+                metrics[f"mean_{name}"] = statistics.fmean(known)
+        return metrics
 
     def map_witness_hosts(self) -> dict[str, str]:
         reports = ((name, clinic.health) for name, clinic in self.clinics.items())
@@ -137,7 +150,7 @@ class History(msgspec.Struct, kw_only=True):
         clinic = self.get_clinic(name)
         clinic.health = health
         if health.has_test_notes is False:
-            clinic.accuracy = clinic.accuracy_round = clinic.comparison = None
+            clinic.accuracy = clinic.accuracy_round = clinic.comparison = clinic.quality = None
 
     def add_round(self, result: RoundResult, members: Collection[str]) -> None:
         """A clinic that was not measured counts with its last accuracy, so that absences move no mean."""
@@ -145,7 +158,10 @@ class History(msgspec.Struct, kw_only=True):
             clinic = self.get_clinic(name)
             if outcome.accuracy is not None:
                 clinic.accuracy, clinic.accuracy_round = outcome.accuracy, result.round
-                clinic.comparison = outcome.comparison
+                clinic.comparison, clinic.quality = outcome.comparison, outcome.quality
+            # A round without the clinic's scores does not end a shift.
+            if outcome.accuracy is not None or outcome.shifts or clinic.accuracy is None:
+                clinic.shifts = outcome.shifts
             if outcome.contribution_count:
                 clinic.contribution_round, clinic.contribution_count = (
                     result.round,

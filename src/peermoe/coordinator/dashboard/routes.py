@@ -11,6 +11,7 @@ from peermoe.coordinator.dashboard.alarms import (
     describe_alarm,
     describe_witnesses,
     list_input_warnings,
+    list_shift_warnings,
     list_warnings,
 )
 from peermoe.coordinator.dashboard.history import ClinicHistory
@@ -92,6 +93,9 @@ class Dashboard:
         }
         fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(clinic_reports)
         fleet.warnings += fleet.domain_warnings
+        fleet.warnings += list_shift_warnings(
+            {name: item.shifts for name, item in self._history.clinics.items()}
+        )
 
     def _extend_absence(self, clinic: ClinicView) -> None:
         """It may have begun before this coordinator's epoch."""
@@ -158,7 +162,7 @@ class Dashboard:
         for cohort in cohorts:
             cohort.user_count = cohort.user_count or self._history.user_counts.get(cohort.lineage, 0)
         fields = msgspec.structs.asdict(history)
-        del fields["comparison"], fields["experts"]
+        del fields["comparison"], fields["experts"], fields["quality"], fields["shifts"]
         health: Health | None = fields.pop("health")
         exported_at = health.exported_at if health else None
         details = ClinicDetails(

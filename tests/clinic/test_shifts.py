@@ -1,0 +1,47 @@
+"""Status warns of a clinic whose accuracy, abstentions or label mix has shifted. The notes are synthetic."""
+
+import numpy as np
+
+from peermoe.clinic.shifts import ShiftDetector
+from peermoe.model.evaluation import OutcomeCounts
+from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
+
+LABEL_SHARES = (0.02, 0.18, 0.45, 0.3, 0.05)
+
+
+def test_arriving_notes_raise_no_warning_until_their_scale_is_reversed():
+    generator, detector = np.random.default_rng(0), ShiftDetector(5)
+    labels = generator.choice(5, 5000, p=LABEL_SHARES)
+    for _ in range(100):
+        labels = np.append(labels, generator.choice(5, 20, p=LABEL_SHARES))
+        assert not detector.list_shifts(None, labels)
+    for _ in range(24):
+        labels = np.append(labels, 4 - generator.choice(5, 20, p=LABEL_SHARES))
+        shifts = detector.list_shifts(None, labels)
+    assert shifts == ("label_mix",)
+
+
+def test_a_shift_of_the_scores_lasts_for_the_window():
+    detector = ShiftDetector(5)
+    for correct_count in (20, 60, 75, 68):
+        assert not detector.list_shifts(OutcomeCounts(100, correct_count), ())
+    shifts = [detector.list_shifts(OutcomeCounts(100, 40, 30), ()) for _ in range(24)]
+    assert (shifts[0], shifts[20], shifts[-1]) == (("accuracy", "abstentions"),) * 2 + ((),)
+
+
+def test_status_names_the_clinic_that_reverses_its_labels(start_cluster):
+    cluster = start_cluster("--round-interval", "0", clinic_count=5, note_limit=1000)
+    cluster.wait_for_round(8)
+    path = max(cluster.data_directory.glob("*/train.csv"), key=lambda path: path.stat().st_size)
+    header, *rows = path.read_text().splitlines()
+    reversed_rows = [row[:-1] + str(6 - int(row[-1])) for row in rows]
+    (temporary := cluster.directory / "train.csv").write_text("\n".join([header, *reversed_rows, ""]))
+    temporary.replace(path)
+
+    def list_warnings():
+        warnings = cluster.get_json(COORDINATOR, "/v1/fleet?confirm=false")["warnings"]
+        return [text for text in warnings if text.startswith("The mix of labels")]
+
+    (warning,) = wait_until(list_warnings, 60, "the warning")
+    assert f" at {path.parent.name}." in warning
