@@ -62,6 +62,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=103)
     parser.add_argument("--expert-size", type=parse_size)
     parser.add_argument("--encoding", default=DEFAULT_ENCODING)
+    parser.add_argument("--no-masking", action="store_true", help="train an expert with any author count")
     parser.add_argument("--vocabulary", help="a file of further words, or none")
     parser.add_argument(
         "--arriving", action="store_true", help="three quarters of the notes arrive over time"
@@ -77,14 +78,15 @@ def main() -> None:
         registry.load_model(spec, arguments.model, vocabulary=arguments.vocabulary),
         registry.create_aggregator(spec),
         create_matcher(DEFAULT_STRATEGY, spec),
-        Settings(arguments.encoding),
+        Settings(arguments.encoding, is_masked=not arguments.no_masking),
     )
     for clinic in dataset.clinics:
         network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
     for round_number in range(1, arguments.rounds + 1):
         if arguments.arriving:
             add_arrived_notes(network, dataset, round_number, arguments.rounds)
-        network.run_round(is_last=round_number == arguments.rounds)
+        is_last = round_number == arguments.rounds
+        network.run_round(is_last, fits_personal_parts=is_last)
     settings = " ".join(str(value) for value in vars(arguments).values())
     print(f"{settings}: {format_accuracy(network, dataset)}, {time.process_time():.0f} CPU-s")
 

@@ -71,7 +71,7 @@ def time_round(network: SimulatedNetwork, clinic: GeneratedClinic) -> Iterator[t
         selected = sorted(trainer.select_experts(round_number, shared))
         updates = trainer.train_experts(round_number, shared, selected, experts.__getitem__)
         sizes, durations_ms = zip(
-            *[(len(codec.encode_delta(u.delta)), read_elapsed_ms()) for u in updates], strict=True
+            *[(len(codec.encode_delta(u.delta, u.expert)), read_elapsed_ms()) for u in updates], strict=True
         )
         yield from (
             ("first update", durations_ms[0]),

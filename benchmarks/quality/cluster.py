@@ -106,5 +106,8 @@ def train_cluster(dataset: Dataset, round_count: int, *options: str) -> Iterator
 
 
 def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fraction: float = 0.0) -> dict:
-    with train_cluster(dataset, round_count, "--paused-fraction", str(paused_fraction)) as (path, report):
+    with train_cluster(dataset, round_count, "--masking", "--paused-fraction", str(paused_fraction)) as (
+        path,
+        report,
+    ):
         return _score_cluster(dataset, path) | {"report": report}

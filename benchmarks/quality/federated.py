@@ -8,18 +8,18 @@ from unittest import mock
 import msgspec
 import numpy as np
 
-from benchmarks.quality.averaging import AveragingNetwork
 from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.metrics import score_clinics, select_best
 from peermoe.blobs.codec import DEFAULT_ENCODING
 from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model.builtin import local_update, personal
-from peermoe.model.factors import Factors
+from peermoe.model.deltas import expand_delta
 from peermoe.model.layout import ModelLayout
 from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import ModelSpec, Tensors, Trainer
 from peermoe.model.registry import create_aggregator, create_spec, load_model
+from peermoe.simulation import exact
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
 ROUND_COUNT = 40
@@ -39,14 +39,10 @@ def is_curve_round(round_number: int, round_count: int) -> bool:
 
 
 def create_network(
-    spec: ModelSpec,
-    clinics: Sequence[Clinic],
-    strategy: str,
-    settings: Settings,
-    network_type: type[SimulatedNetwork] = SimulatedNetwork,
+    spec: ModelSpec, clinics: Sequence[Clinic], strategy: str, settings: Settings
 ) -> SimulatedNetwork:
     matcher = create_matcher(strategy, spec)
-    network = network_type(load_model(spec), create_aggregator(spec), matcher, settings)
+    network = SimulatedNetwork(load_model(spec), create_aggregator(spec), matcher, settings)
     for clinic in clinics:
         network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
     return network
@@ -107,6 +103,7 @@ def run_product(
     paused_fraction: float = 0.0,
     hundredfold_fraction: float = 0.0,
     trains_experts: bool = True,
+    is_masked: bool = True,
     model: str = "builtin",
     **options: object,
 ) -> dict:
@@ -114,6 +111,7 @@ def run_product(
     faulty_clinics = dataset.clinics[: round(hundredfold_fraction * len(dataset.clinics))]
     settings = Settings(
         encoding,
+        is_masked=is_masked,
         paused_fraction=paused_fraction,
         delta_scales={clinic.name: 100.0 for clinic in faulty_clinics},
     )
@@ -162,9 +160,8 @@ def run_fedavg(
     """
     spec = _create_full_spec(dataset, model, expert_bytes, personalise=False, **options)
     merge_rule = functools.partial(compute_coefficients, max_scale=1.0, limits_influence=False)
-    settings = Settings("float32", expert_momentum=momentum, merge_rule=merge_rule)
-    network_type = SimulatedNetwork if model == "builtin" else AveragingNetwork
-    network = create_network(spec, dataset.clinics, "usage", settings, network_type)
+    settings = Settings(exact.ENCODING, is_masked=False, expert_momentum=momentum, merge_rule=merge_rule)
+    network = create_network(spec, dataset.clinics, "usage", settings)
     result = _train_network(network, dataset, ROUND_COUNT)
     round_bytes = 2 * len(dataset.clinics) * ModelLayout(spec).model_bytes
     result["curve"] = [
@@ -198,11 +195,9 @@ def _predict_fine_tuned(
     trainer.import_personal({})
     selected = sorted(trainer.select_experts(0, shared)) if factor else []
     for update in trainer.train_experts(0, shared, selected, experts.__getitem__):
-        tuned[update.expert] = {
-            name: experts[update.expert][name]
-            + factor * (delta.left @ delta.right if isinstance(delta, Factors) else delta)
-            for name, delta in update.delta.items()
-        }
+        base = experts[update.expert]
+        delta = expand_delta(network.model.spec, update.expert, base, update.delta)
+        tuned[update.expert] = {name: base[name] + factor * delta[name] for name in base}
 
     def compute_logits(texts: list[str]) -> tuple[np.ndarray, np.ndarray]:
         batch = trainer.route_texts(texts, shared)

@@ -37,6 +37,7 @@ _REMOVED = 1e9
 METHODS = {
     "product": (federated.run_product, {}),
     "float32": (federated.run_product, {"encoding": "float32"}),
+    "unmasked": (federated.run_product, {"is_masked": False}),
     "neural": (federated.run_product, {"model": "neural"}),
     "neural-frozen": (federated.run_product, {"model": "neural", "train_dense": False}),
     "cluster": (cluster.run_cluster, {}),

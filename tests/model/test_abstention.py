@@ -36,7 +36,7 @@ def find_repeated_words(clinic):
 
 def export_model(directory, clinics, round_count):
     spec = registry.create_spec("builtin", LABELS)
-    network = create_network(spec, clinics, "usage", Settings())
+    network = create_network(spec, clinics, "usage", Settings(is_masked=False))
     for _ in range(round_count):
         network.run_round()
     path = directory / "model.safetensors"

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from peermoe.model.protocol import ModelSpec, Rank
-from peermoe.model.ranks import choose_ranks, get_matrix_shape
+from peermoe.model.ranks import choose_fold_interval, choose_ranks, get_matrix_shape
 
 
 def create_spec(shapes, name="custom", **fields):
@@ -53,3 +53,15 @@ def test_neural_model_fits_a_rural_link():
     general_count, routed_count = count_coordinates(spec, 0), count_coordinates(spec, 1)
     assert 4 * (general_count + 8 * routed_count) < 750_000
     assert 2 * (general_count + 63 * routed_count) < 3_000_000
+
+
+def test_only_a_projected_custom_model_folds_unless_it_declares_otherwise():
+    shapes = {"linear": (5, 1_000_000)}
+    specs = [
+        create_spec(shapes),
+        create_spec(shapes, fold_interval=0),
+        create_spec(shapes, "builtin"),
+        create_spec(shapes, "builtin", fold_interval=7),
+        create_spec({"linear": (5, 1000)}),
+    ]
+    assert list(map(choose_fold_interval, specs)) == [1, 0, 0, 7, 0]

@@ -252,11 +252,12 @@ def test_the_shared_layer_does_not_oscillate_when_all_clinics_are_small():
 
 
 def test_the_simulator_agrees_with_the_real_cluster(dataset):
-    # Until the third round, the two differ only by the rounding of partial sums.
+    # Until the third round, the two differ only by rounding, which the random masks dither. The standard
+    # deviations are about 0.02 and 0.07.
     # With fewer clinics, the coordinator's byte allowance would also shrink the shared sample.
     real, simulated = run_cluster(dataset, round_count=2), run_product(dataset, round_count=2)
-    assert real["accuracy"] == pytest.approx(simulated["accuracy"], abs=0.5)
-    assert real["shared"]["accuracy"] == pytest.approx(simulated["shared"]["accuracy"], abs=0.2)
+    assert real["accuracy"] == pytest.approx(simulated["accuracy"], abs=0.2)
+    assert real["shared"]["accuracy"] == pytest.approx(simulated["shared"]["accuracy"], abs=0.5)
 
 
 def test_late_contribution_to_a_closed_lineage_is_dropped():

@@ -23,6 +23,7 @@ from peermoe.errors import RefusalError
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.basis import get_generation
+from peermoe.model.deltas import project_delta
 from peermoe.model.protocol import (
     SHARED,
     ExpertUpdate,
@@ -341,9 +342,12 @@ class Training:
                 self._check_columns(self._checked_shared)
 
     def _encode_update(self, update: ExpertUpdate, bases: Snapshot) -> Update:
+        codec, expert, delta = self._context.codec, int(update.expert), update.delta
         try:
-            generation = get_generation(bases.load_tensors(update.expert))
-            data = self._context.codec.encode_delta(update.delta, int(update.expert), generation)
+            weights = bases.load_tensors(expert)
+            if codec.has_coordinates:
+                delta = project_delta(self._context.genesis.model, expert, weights, delta)
+            data = codec.encode_delta(delta, expert, get_generation(weights))
         except ValueError as error:
             raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
         base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)

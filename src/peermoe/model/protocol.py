@@ -116,7 +116,7 @@ class HeldOutScore(msgspec.Struct, frozen=True, array_like=True):
 @dataclass(frozen=True)
 class ExpertUpdate:
     expert: int
-    delta: Mapping[str, Vector | Factors]
+    delta: Mapping[str, Change]
     example_count: int
 
 

@@ -7,6 +7,8 @@ journal/model-coordinates.md.
 import math
 from typing import Final
 
+import msgspec
+
 from peermoe.model.protocol import ModelSpec, Rank, Shapes
 
 # A custom model's coordinates in one round of a clinic: 8 MB masked, and 22 MB as versions.
@@ -14,7 +16,10 @@ MAX_UPLOADED_COORDINATE_COUNT: Final = 8 * 327_680
 MAX_DOWNLOADED_COORDINATE_COUNT: Final = 64 * 327_680
 # Biases and normalisation layers.
 _MAX_ALWAYS_DENSE_LENGTH: Final = 4096
+# A projected delta loses most of its directions, so the next merge needs other ones.
+_CUSTOM_FOLD_INTERVAL: Final = 1
 
+_PACKAGED_MODELS: Final = ("builtin", "neural", "transformer", "synthetic")
 # Each pair is for the general expert and for a routed one.
 _BUILTIN_BUCKET_COUNTS: Final = (8192, 4096)
 _NEURAL_HIDDEN_RANKS: Final = (32, 4)
@@ -44,7 +49,11 @@ def choose_ranks(spec: ModelSpec, expert: int) -> dict[str, Rank]:
 
 def choose_fold_interval(spec: ModelSpec) -> int:
     """Return the number of a lineage's merges between two folds, or 0 if it never folds."""
-    return spec.fold_interval or 0
+    if spec.fold_interval is not msgspec.UNSET:
+        return spec.fold_interval
+    is_projected = any(choose_ranks(spec, expert) for expert in range(len(spec.ranks or ()) or 1))
+    # The packaged models train their coordinates, and gain nothing from another basis.
+    return _CUSTOM_FOLD_INTERVAL if is_projected and spec.name not in _PACKAGED_MODELS else 0
 
 
 def get_matrix_shape(shape: tuple[int, ...]) -> tuple[int, int]:
@@ -62,7 +71,7 @@ def _choose_packaged_ranks(spec: ModelSpec, shapes: Shapes, is_routed: bool) -> 
             "output": Rank(1, _NEURAL_OUTPUT_RANKS[is_routed]),
         }
     if spec.name == "synthetic" and spec.options.get("row_count"):
-        return {name: Rank(_find_long_axis(shape), _SYNTHETIC_RANK) for name, shape in shapes.items()}
+        return {name: Rank(find_long_axis(shape), _SYNTHETIC_RANK) for name, shape in shapes.items()}
     return {}
 
 
@@ -77,11 +86,12 @@ def _choose_default_ranks(spec: ModelSpec, shapes: Shapes) -> dict[str, Rank]:
     for index, (name, shape) in enumerate(ascending):
         length = math.prod(shape)
         if length > (share := max(available_count // (len(shapes) - index), _MAX_ALWAYS_DENSE_LENGTH)):
-            ranks[name] = Rank(_find_long_axis(shape), max(1, share // min(shape)))
+            ranks[name] = Rank(find_long_axis(shape), max(1, share // min(shape)))
             length = ranks[name].rank * min(shape)
         available_count -= length
     return ranks
 
 
-def _find_long_axis(shape: tuple[int, ...]) -> int:
-    return int(shape[1] >= shape[0])
+def find_long_axis(shape: tuple[int, ...]) -> int:
+    row_count, column_count = get_matrix_shape(shape)
+    return int(column_count >= row_count)

@@ -13,10 +13,11 @@ from blake3 import blake3
 from numpy.lib.stride_tricks import sliding_window_view
 
 from peermoe.errors import InputError
-from peermoe.model.factors import Factors
+from peermoe.model.factors import Coordinates
 from peermoe.model.mean_aggregator import DEFAULT_SAMPLE_SIZE
 from peermoe.model.protocol import (
     SHARED,
+    Change,
     ExpertLoader,
     ExpertUpdate,
     HeldOutScore,
@@ -28,6 +29,7 @@ from peermoe.model.protocol import (
     Trainer,
     Vector,
 )
+from peermoe.model.ranks import choose_ranks, get_matrix_shape
 
 MODEL_NAME: Final = "synthetic"
 TENSOR_NAME: Final = "weight"
@@ -142,13 +144,13 @@ def _create_tensors(spec: ModelSpec, expert: int, scale: float, *key: object) ->
     return {TENSOR_NAME: create_noise(math.prod(shape), scale, spec.seed, expert, *key).reshape(shape)}
 
 
-def _create_delta(spec: ModelSpec, expert: int, *key: object) -> Mapping[str, Vector | Factors]:
-    shape = spec.expert_shapes[TENSOR_NAME]
-    if len(shape) == 1:
+def _create_delta(spec: ModelSpec, expert: int, *key: object) -> Mapping[str, Change]:
+    if (rank := choose_ranks(spec, expert).get(TENSOR_NAME)) is None:
         return _create_tensors(spec, expert, _DELTA_SCALE, *key)
-    left = create_noise(shape[0] * _DELTA_RANK, 0.5, "left", spec.seed, expert, *key)
-    right = create_noise(_DELTA_RANK * shape[1], _DELTA_SCALE, "right", spec.seed, expert, *key)
-    return {TENSOR_NAME: Factors(left.reshape(-1, _DELTA_RANK), right.reshape(_DELTA_RANK, -1))}
+    shape = list(get_matrix_shape(spec.expert_shapes[TENSOR_NAME]))
+    shape[rank.axis] = rank.rank
+    values = create_noise(math.prod(shape), _DELTA_SCALE, spec.seed, expert, *key)
+    return {TENSOR_NAME: Coordinates(values.reshape(shape))}
 
 
 @dataclass(frozen=True)

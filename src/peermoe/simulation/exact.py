@@ -7,57 +7,65 @@ from typing import Final
 import numpy as np
 
 from peermoe.blobs.codec import Buffer
-from peermoe.model.factors import Factors
+from peermoe.model.basis import Basis
+from peermoe.model.deltas import expand_change, measure_square_sum
+from peermoe.model.factors import Coordinates, Factors
 from peermoe.model.layout import Layout
-from peermoe.model.protocol import Vector
+from peermoe.model.protocol import Change, Vector
 
 ENCODING: Final = "exact"
 
-Delta = Mapping[str, Vector | Factors]
+Delta = Mapping[str, Change]
+
+
+def _get_values(change: Change) -> Vector:
+    if isinstance(change, Factors):
+        return change.left
+    return change.values if isinstance(change, Coordinates) else change
+
+
+def _replace_values(change: Change, values: Vector) -> Change:
+    if isinstance(change, Factors):
+        return Factors(values, change.right)
+    return Coordinates(values) if isinstance(change, Coordinates) else values
 
 
 def scale_delta(delta: Delta, scale: float | None) -> Delta:
     if scale is None:
         return delta
-    factor = np.float32(scale)
     return {
-        name: Factors(factor * item.left, item.right) if isinstance(item, Factors) else factor * item
-        for name, item in delta.items()
+        name: _replace_values(change, np.float32(scale) * _get_values(change))
+        for name, change in delta.items()
     }
 
 
 def count_bytes(delta: Delta) -> int:
     """Return the size at 16 bits a value, if right factors are public and tensors of zeros are omitted."""
-    tensors = (item.left if isinstance(item, Factors) else item for item in delta.values())
-    return sum(2 * tensor.size for tensor in tensors if tensor.any())
+    return sum(2 * values.size for values in map(_get_values, delta.values()) if values.any())
 
 
-def measure_norm(delta: Delta) -> float:
-    return math.sqrt(
-        sum(
-            np.vdot(item.left.T @ item.left, item.right @ item.right.T)
-            if isinstance(item, Factors)
-            else np.vdot(item, item)
-            for item in delta.values()
-        )
-    )
+def measure_norm(delta: Delta, bases: Mapping[str, Basis]) -> float:
+    return math.sqrt(sum(measure_square_sum(change, bases.get(name)) for name, change in delta.items()))
 
 
-def add_deltas(layout: Layout, parent: Buffer, terms: Sequence[tuple[Delta, float]]) -> memoryview:
+def add_deltas(
+    layout: Layout, parent: Buffer, terms: Sequence[tuple[Delta, float]], bases: Mapping[str, Basis]
+) -> memoryview:
     """Return the weights file of `parent` plus coefficient x delta for each of `terms`."""
     file, vector = layout.allocate_file()
     vector[:] = layout.view_vector(parent)
     for name, weights in layout.split_vector(vector).items():
-        # Factors on the same basis are added as coordinates, and multiplied once.
-        products: dict[bytes, Factors] = {}
+        # Changes of the same form are added first, and expanded once.
+        totals: dict[object, Change] = {}
         for delta, coefficient in terms:
-            if isinstance(item := delta[name], Factors):
-                total = products.setdefault(
-                    item.right.tobytes(), Factors(np.zeros_like(item.left), item.right)
+            if (change := delta.get(name)) is not None:
+                form = (
+                    change.right.tobytes() if isinstance(change, Factors) else isinstance(change, Coordinates)
                 )
-                total.left[...] += np.float32(coefficient) * item.left
-            else:
-                weights += np.float32(coefficient) * item
-        for total in products.values():
-            weights += total.left @ total.right
-    return file.toreadonly()
+                values = np.float32(coefficient) * _get_values(change)
+                if form in totals:
+                    values += _get_values(totals[form])
+                totals[form] = _replace_values(change, values)
+        for total in totals.values():
+            weights += expand_change(total, bases.get(name)).reshape(weights.shape)
+    return file

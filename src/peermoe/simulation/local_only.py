@@ -9,16 +9,12 @@ import numpy as np
 from peermoe.columns import Note
 from peermoe.errors import InputError
 from peermoe.model.aggregation import MIN_TERM_COUNT, aggregate_updates
-from peermoe.model.factors import Factors
+from peermoe.model.deltas import expand_delta
 from peermoe.model.prediction import Predictions
-from peermoe.model.protocol import FROZEN, SHARED, Model, Tensors, Vector
+from peermoe.model.protocol import FROZEN, SHARED, Model, Tensors
 from peermoe.model.registry import create_aggregator
 
 _BATCH_LENGTH: Final = 64
-
-
-def _expand_delta(delta: Vector | Factors) -> Vector:
-    return delta.left @ delta.right if isinstance(delta, Factors) else delta
 
 
 class LocalOnlyTraining:
@@ -47,10 +43,9 @@ class LocalOnlyTraining:
             terms = [shared_update] * MIN_TERM_COUNT
             self._shared = {**aggregate_updates(self._aggregator, number, shared, terms), **self._frozen}
         for update in updates:
-            self._trained_experts[update.expert] = {
-                name: base + _expand_delta(update.delta[name])
-                for name, base in self._load_expert(update.expert).items()
-            }
+            base = self._load_expert(update.expert)
+            delta = expand_delta(self._model.spec, update.expert, base, update.delta)
+            self._trained_experts[update.expert] = {name: base[name] + delta[name] for name in base}
         trainer.personalise_model(number, self._shared, self._load_expert)
 
     def predict_texts(self, texts: Sequence[Note]) -> Predictions:

@@ -22,10 +22,11 @@ from peermoe.blobs.merge_rule import (
     compute_coefficients,
     summarise_histories,
 )
-from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.columns import Note
+from peermoe.ledger.seals import get_min_author_count
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import (
     Cohorts,
@@ -35,7 +36,9 @@ from peermoe.matching.protocol import (
     Move,
     Split,
 )
-from peermoe.model.aggregation import aggregate_updates
+from peermoe.model.aggregation import MIN_TERM_COUNT, aggregate_updates
+from peermoe.model.basis import VersionTensors, get_generation
+from peermoe.model.deltas import find_bases, project_delta
 from peermoe.model.filtering import filter_model
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
@@ -51,6 +54,7 @@ from peermoe.model.protocol import (
     Trainer,
     Vector,
 )
+from peermoe.model.ranks import choose_fold_interval
 from peermoe.simulation import exact
 
 _HOLDER_COUNT: Final = 2
@@ -61,8 +65,10 @@ class Settings:
     # A network's encoding, or `exact.ENCODING`.
     encoding: str = DEFAULT_ENCODING
     seed: int = 0
+    # Whether an expert needs several authors, as with masks. A network with a dense encoding has none.
+    is_masked: bool = True
     # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it,
-    # with a dense encoding.
+    # with `exact.ENCODING`.
     expert_momentum: float = 0.0
     # Each round, this fraction of the clinics is paused. Half miss the round, and half deliver late.
     paused_fraction: float = 0.0
@@ -108,6 +114,7 @@ class SimulatedNetwork:
         self._layout = ModelLayout(model.spec)
         self._is_exact = self.settings.encoding == exact.ENCODING
         self._codec = UpdateCodec(model.spec, DEFAULT_ENCODING if self._is_exact else self.settings.encoding)
+        self._is_masked = self.settings.is_masked and (self._is_exact or self._codec.has_coordinates)
         thread_count = self.settings.thread_count
         self._map_clinics: Callable[..., Any] = (
             ThreadPoolExecutor(thread_count).map if thread_count > 1 else map
@@ -122,7 +129,9 @@ class SimulatedNetwork:
         self._packages = PackageCodec(self._codec, digests, lambda expert: initial[expert].tensors)
         self._served: dict[str, dict[int, _Version]] = {}
         self._velocities: dict[int, Vector] = {}
+        # Contributions that were late, or that await further authors.
         self._late: dict[int, list[_Contribution]] = {}
+        self._forecasts: dict[str, list[int]] = {}
         self._unreported_scores: dict[str, dict[int, dict[int, HeldOutScore]]] = {}
 
     @property
@@ -145,11 +154,15 @@ class SimulatedNetwork:
         usage = {clinic: self.trainers[clinic].count_usage(self.shared) for clinic in live}
         requests = self.matcher.create_requests(self.round_number, self.cohorts, usage)
 
-        contributions = self._train_experts(live, self._late)
-        self._late = self._train_experts(late, {})
+        assigned = self._assign_experts([*live, *late])
+        contributions = self._train_experts({clinic: assigned[clinic] for clinic in live}, self._late)
+        self._late = self._train_experts({clinic: assigned[clinic] for clinic in late}, {})
         self._update_shared(live)
         for lineage, entries in contributions.items():
-            self._merge_contributions(lineage, entries)
+            if self._is_masked and len({entry.clinic for entry in entries}) < MIN_TERM_COUNT:
+                self._late[lineage] += entries
+            else:
+                self._merge_contributions(lineage, entries)
 
         reports = {}
         for clinic in self.trainers:
@@ -214,12 +227,35 @@ class SimulatedNetwork:
         self.peer_bytes += min(step_count * self._codec.typical_size, len(head.package))
         self._served[clinic][expert] = head
 
-    def _train_experts(
-        self, clinics: Sequence[str], carried: Mapping[int, list[_Contribution]]
-    ) -> dict[int, list[_Contribution]]:
-        selections = {
-            c: sorted(self.trainers[c].select_experts(self.round_number, self.shared)) for c in clinics
+    def _assign_experts(self, clinics: Sequence[str]) -> dict[str, list[int]]:
+        """Return each clinic's selected experts, without those whose lineage would have too few authors."""
+
+        def select_experts(round_number: int) -> dict[str, list[int]]:
+            return {c: sorted(self.trainers[c].select_experts(round_number, self.shared)) for c in clinics}
+
+        selections = select_experts(self.round_number)
+        if not self._is_masked:
+            return selections
+        # The coordinator omits a lineage by the last round's forecasts. A clinic without one may select any.
+        forecasts = {clinic: self._forecasts.get(clinic, list(self.lineages)) for clinic in clinics}
+        admitted = self._find_admitted_lineages(forecasts) & self._find_admitted_lineages(selections)
+        self._forecasts = select_experts(self.round_number + 1)
+        return {
+            clinic: [expert for expert in experts if self.assignments[clinic].get(expert, expert) in admitted]
+            for clinic, experts in selections.items()
         }
+
+    def _find_admitted_lineages(self, selections: Mapping[str, Sequence[int]]) -> set[int]:
+        authors = defaultdict(set, {key: {e.clinic for e in entries} for key, entries in self._late.items()})
+        for clinic, experts in selections.items():
+            for expert in experts:
+                authors[self.assignments[clinic].get(expert, expert)].add(clinic)
+        min_count = get_min_author_count(len(self.trainers))
+        return {lineage for lineage, clinics in authors.items() if len(clinics) >= min_count}
+
+    def _train_experts(
+        self, selections: Mapping[str, Sequence[int]], carried: Mapping[int, list[_Contribution]]
+    ) -> dict[int, list[_Contribution]]:
         for clinic, experts in selections.items():
             for expert in experts:
                 self._refresh_expert(clinic, expert)
@@ -228,7 +264,7 @@ class SimulatedNetwork:
             trainer, loader, results = self.trainers[clinic], self._create_loader(clinic), []
             for update in trainer.train_experts(self.round_number, self.shared, selections[clinic], loader):
                 delta = exact.scale_delta(update.delta, self.settings.delta_scales.get(clinic))
-                blob = delta if self._is_exact else self._codec.encode_delta(delta, update.expert)
+                blob = delta if self._is_exact else self._encode_delta(delta, update.expert, loader)
                 lineage = self.assignments[clinic].get(update.expert, update.expert)
                 results.append(
                     (lineage, _Contribution(clinic, blob, update.example_count, self.round_number))
@@ -236,11 +272,17 @@ class SimulatedNetwork:
             return results
 
         contributions = defaultdict(list, carried)
-        for lineage, entry in chain.from_iterable(self._map_clinics(train_clinic, clinics)):
+        for lineage, entry in chain.from_iterable(self._map_clinics(train_clinic, selections)):
             contributions[lineage].append(entry)
             size = exact.count_bytes(entry.blob) if isinstance(entry.blob, Mapping) else len(entry.blob)
             self.peer_bytes += _HOLDER_COUNT * size
         return contributions
+
+    def _encode_delta(self, delta: exact.Delta, expert: int, load_expert: ExpertLoader) -> Buffer:
+        weights = load_expert(expert)
+        if self._codec.has_coordinates:
+            delta = project_delta(self.model.spec, expert, weights, delta)
+        return self._codec.encode_delta(delta, expert, get_generation(weights))
 
     def _update_shared(self, live: Sequence[str]) -> None:
         sample_size = min(self.aggregator.get_sample_size(self.round_number, self.shared), len(live))
@@ -264,40 +306,44 @@ class SimulatedNetwork:
 
     def _merge_contributions(self, lineage: int, entries: Sequence[_Contribution]) -> None:
         codec, parent = self._codec, self._heads[lineage]
+        expert = next(expert for expert, lineages in self.lineages.items() if lineage in lineages)
+        bases = find_bases(self.model.spec, expert, parent.tensors) if self._is_exact else {}
         inputs = [
             MergeInput(
                 entry.clinic,
                 entry.example_count,
-                exact.measure_norm(entry.blob)
+                exact.measure_norm(entry.blob, bases)
                 if isinstance(entry.blob, Mapping)
-                else codec.measure_norm(entry.blob),
+                else codec.measure_norm(entry.blob, expert),
                 self.round_number - entry.round_number,
             )
             for entry in entries
         ]
         network_history = summarise_histories(head.norm_history for head in self._heads.values())
-        context = NormContext(parent.norm_history, network_history, codec.layout.element_count)
+        context = NormContext(
+            parent.norm_history, network_history, codec.layout.element_count, True, len(self.trainers)
+        )
         terms: list[tuple[Any, float]] = []
         for entry, coefficient in zip(entries, self.settings.merge_rule(inputs, context), strict=True):
             terms.append((entry.blob, coefficient.value))
             self.clip_counts[entry.clinic] += coefficient.clip_factor < 1
         history = advance_history(inputs, context)
         if self._is_exact:
-            file = exact.add_deltas(codec.layout, parent.package, terms)
+            file = exact.add_deltas(codec.layout, parent.package, terms, bases)
+            if momentum := self.settings.expert_momentum:
+                step = codec.layout.view_vector(file) - codec.layout.view_vector(parent.package)
+                self._velocities[lineage] = step + momentum * self._velocities.get(lineage, 0 * step)
+                codec.layout.view_vector(file)[...] += momentum * self._velocities[lineage]
             tensors = codec.layout.view_tensors(file)
             self._heads[lineage] = _Version(file, tensors, (), parent.merge_count + 1, history)
             return
         codec.add_contributions(total := codec.create_sum(), terms)
-        if momentum := self.settings.expert_momentum:
-            self._velocities[lineage] = (
-                momentum * self._velocities.get(lineage, 0 * total.dense) + total.dense
-            )
-            total.dense += momentum * self._velocities[lineage]
-        expert = next(expert for expert, lineages in self.lineages.items() if lineage in lineages)
-        merged = compute_version(self._packages, expert, parent.package, total, parent.remainders)
+        fold_interval = choose_fold_interval(self.model.spec) if codec.has_coordinates else 0
+        folds = bool(fold_interval) and (parent.merge_count + 1) % fold_interval == 0
+        merged = compute_version(self._packages, expert, parent.package, total, parent.remainders, folds)
         self._heads[lineage] = _Version(
             merged.package,
-            codec.layout.view_tensors(merged.weights),
+            VersionTensors(codec.layout.view_tensors(merged.weights), read_generation(merged.package)),
             (merged.remainder,) if merged.remainder else (),
             parent.merge_count + 1,
             history,

@@ -8,6 +8,8 @@ from peermoe.data.generate import LABELS, generate_clinics
 from peermoe.errors import InputError
 from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import create_aggregator, create_model, create_spec, score_local_only
+from peermoe.model.builtin.local_update import _DAMPING
+from peermoe.model.deltas import expand_delta
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED, SharedUpdate
 
@@ -83,7 +85,7 @@ def test_a_large_expert_trains_and_leaves_the_shared_parts_small():
         labels = [LABELS.index(label) for label in CLINICS[0].train_labels]
         return -np.log(probabilities[np.arange(len(labels)), labels]).mean()
 
-    trained = {"linear": weights["linear"] + update.delta["linear"]}
+    trained = {"linear": weights["linear"] + expand_delta(model.spec, 0, weights, update.delta)["linear"]}
     assert compute_training_loss(trained) < compute_training_loss(weights) - 0.1
 
 
@@ -179,11 +181,44 @@ def test_local_only_training_learns_a_simple_rule():
     assert score_local_only(spec, texts, [1, 0, 1, 0], ["new rash", "in arrest", "rash"], [1, 0, 0]) == 2 / 3
 
 
-def test_a_large_expert_s_contribution_is_sparse():
+def test_a_large_expert_s_contribution_does_not_grow_with_its_size():
     model = create_model(create_spec(LABELS, 8_000_000))
     codec = UpdateCodec(model.spec, DEFAULT_ENCODING)
     shared, trainer = model.create_initial_weights(SHARED), create_trainer(model, CLINICS[0])
     (update,) = trainer.train_experts(1, shared, [0], model.create_initial_weights)
     blob = codec.encode_delta(update.delta)
-    assert codec.measure_norm(blob) > 0
-    assert len(blob) < codec.typical_size / 4
+    assert codec.measure_norm(blob, 0) > 0
+    assert len(blob) < 100_000
+
+
+def test_step_on_coordinates_changes_the_logits_as_the_solver_assumes(fitted):
+    model = create_model(create_spec(LABELS, 400_000, options={"held_out_fraction": 0.0}))
+    shared = {**fitted, "expert_frequencies": np.zeros(8192, np.float32)}
+    # The notes repeat, so the two-note rule removes no term from the step.
+    trainer, texts = model.create_trainer("clinic"), ["chest pain", "sprained ankle"] * 30
+    trainer.set_notes(texts, [0, 4] * 30)
+    experts = list(trainer.select_experts(2, shared))
+    solution = trainer._solve_round(2, shared, experts, model.create_initial_weights)
+    assert len(solution.bases) == len(experts) > 1
+    before = trainer._compute_training_logits(solution.batch.rows, shared, model.create_initial_weights)
+
+    def load_expert(expert):
+        step = solution.bases[expert].expand_coordinates(solution.deltas[expert])
+        return {"linear": model.create_initial_weights(expert)["linear"] + step}
+
+    shared["linear"] = shared["linear"] + solution.deltas[SHARED]
+    change = (trainer._compute_training_logits(solution.batch.rows, shared, load_expert) - before).sum(axis=0)
+    assert np.abs(change).max() > 0.5
+    np.testing.assert_allclose(change, _DAMPING * (solution.batch.logits - before.sum(axis=0)), atol=1e-3)
+
+
+def test_recruited_author_trains_an_expert_without_notes_on_five_others(model, fitted):
+    trainer = create_trainer(model, CLINICS[0])
+    selected = sorted(trainer.select_experts(2, fitted))
+    unused = next(expert for expert in range(64) if expert not in trainer.count_usage(fitted))
+    expected = list(trainer.train_experts(2, fitted, selected, model.create_initial_weights))
+    recruited, *others = trainer.train_experts(2, fitted, [unused, *selected], model.create_initial_weights)
+    assert (recruited.expert, recruited.example_count) == (unused, 5)
+    assert np.abs(recruited.delta["linear"]).max() > 0.01
+    for update, reference in zip(others, expected, strict=True):
+        np.testing.assert_allclose(update.delta["linear"], reference.delta["linear"], atol=1e-5)

@@ -196,7 +196,7 @@ def test_precomputed_round_has_the_same_deltas_and_no_forward_pass(network, monk
             monkeypatch.setattr("peermoe.model.neural.dense.iterate_products", None)
         prepared.adopt_notes()
         updates = trainer.train_experts(10, shared, list(trainer.select_experts(10, shared)), experts.get)
-        deltas.append(np.array([update.delta["output"] for update in updates]))
+        deltas.append(np.hstack([update.delta["output"].values for update in updates]))
     assert deltas[0].any()
     np.testing.assert_allclose(*deltas, atol=1e-5)
 

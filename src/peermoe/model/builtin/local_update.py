@@ -6,12 +6,13 @@ and their sum would overshoot.
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
-from typing import Final
+from dataclasses import dataclass, replace
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.model.basis import Basis
 from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.label_order import (
     get_label_basis,
@@ -93,49 +94,110 @@ class TrainingBatch:
             return np.ones(len(self.labels), bool)
         return np.asarray(~self.is_held_out & ((self.routes == expert) | (expert == GENERAL_EXPERT)), bool)
 
+    def borrow_notes(self, expert: int, note_count: int) -> "TrainingBatch":
+        """Return a copy in which `note_count` notes train `expert`: its own, and then any others."""
+        routes, candidates = self.routes.copy(), np.flatnonzero(~self.is_held_out)
+        routes[candidates[np.argsort(routes[candidates] != expert, kind="stable")[:note_count]]] = expert
+        return replace(self, routes=routes, logits=self.logits.copy())
+
+
+class _Layer(NamedTuple):
+    """A linear layer with one column for each hash bucket, or for each coordinate of its basis."""
+
+    weights: Vector
+    frequencies: Vector
+    # The general expert's factor on each column's prior variance.
+    inherited_relevance: Vector
+    # Those that the batch trains, in ascending order.
+    columns: Indices
+
 
 def compute_linear_deltas(
-    batch: TrainingBatch, shared: Tensors, experts: Mapping[int, Vector], general: Vector, options: Options
+    batch: TrainingBatch,
+    shared: Tensors,
+    experts: Mapping[int, Vector],
+    general: Vector,
+    options: Options,
+    bases: Mapping[int, Basis] = {},
 ) -> dict[int, Vector]:
     """Return the delta of each expert's linear layer and of `SHARED`'s. Updates `batch.logits`.
 
-    `general` is the general expert's linear layer, whether or not it is trained.
+    An expert in `bases` gets coordinates. `general` is the general expert's layer, even if it is not trained.
     """
-    layers = {SHARED: shared["linear"], **experts}
-    starts = np.cumsum([0, *(layer.shape[1] for layer in layers.values())])
+    weights = {SHARED: shared["linear"], **experts}
+    starts = np.cumsum([0, *(values.shape[1] for values in weights.values())])
     design, used = compact_design(
-        _create_joint_design(batch, list(layers), starts, general.shape[1], options)
+        _create_joint_design(batch, list(weights), starts, general.shape[1], options)
     )
-    bounds = np.searchsorted(used, starts)
     expert_frequencies = _expand_frequencies(shared["expert_frequencies"], general.shape[1])
     # Under noisy labels a weight's size says little about its term. With unordered labels, relevance cost
     # accuracy; see journal/quality-tuning.md.
     trust = (1 - get_noise_level(shared)) * is_ordered(shared)
     inherited = _compute_relevance(general, expert_frequencies, trust * _INHERITED_RELEVANCE)
-    deltas, layer_columns, precisions, decays = {}, [], [], []
-    for index, (expert, weights) in enumerate(layers.items()):
+    layers, bounds = {}, np.searchsorted(used, starts)
+    for index, (expert, values) in enumerate(weights.items()):
         frequencies = shared["linear_frequencies"] if expert == SHARED else expert_frequencies
-        prior, proximal = _compute_precisions(expert, frequencies, shared, options)
+        columns = used[bounds[index] : bounds[index + 1]] - starts[index]
+        layers[expert] = _Layer(values, frequencies, inherited, columns)
+    if bases:
+        design = _project_layers(design, layers, bases)
+    deltas, precisions, decays = {}, [], []
+    for expert, layer in layers.items():
+        prior, proximal = _compute_precisions(expert, layer.frequencies, shared, options)
         # Prior and proximal term combine into one quadratic, centred on the decayed weights.
-        deltas[expert] = weights * (-prior / (prior + proximal))
-        # The decay of the initial noise would make a large layer's delta dense.
-        deltas[expert] *= np.abs(weights) > INITIAL_SCALE
+        deltas[expert] = layer.weights * (-prior / (prior + proximal))
+        # The initial noise does not decay, so a column that no clinic has trained has a delta of zero.
+        deltas[expert] *= np.abs(layer.weights) > INITIAL_SCALE
         if expert in (SHARED, GENERAL_EXPERT):
-            relevance = _compute_relevance(weights, frequencies, trust * _OWN_RELEVANCE)
+            relevance = _compute_relevance(layer.weights, layer.frequencies, trust * _OWN_RELEVANCE)
         else:
-            relevance = inherited * _compute_relevance(weights, frequencies, trust * _ROUTED_RELEVANCE)
-        layer_columns.append(columns := used[bounds[index] : bounds[index + 1]] - starts[index])
+            relevance = layer.inherited_relevance * _compute_relevance(
+                layer.weights, layer.frequencies, trust * _ROUTED_RELEVANCE
+            )
         note_count = max(1, int(batch.get_expert_mask(expert).sum()))
-        precisions.append(((prior + proximal) / relevance)[columns] * np.float32(note_count))
-        decays.append(deltas[expert].take(columns, axis=1))
-    is_bias = np.concatenate(layer_columns) == 0
+        precisions.append(((prior + proximal) / relevance)[layer.columns] * np.float32(note_count))
+        decays.append(deltas[expert].take(layer.columns, axis=1))
+    is_bias = np.concatenate([layer.columns for layer in layers.values()]) == 0
     solution = _solve_step(batch, design, is_bias, np.concatenate(precisions), np.hstack(decays), shared)
     annealing = TUNING_UPDATE_COUNT / max(float(shared["update_count"][0]), TUNING_UPDATE_COUNT)
     damping = _DAMPING * max(annealing**_ANNEALING_POWER, _MIN_ANNEALING)
-    for index, (delta, columns) in enumerate(zip(deltas.values(), layer_columns, strict=True)):
-        delta[:, columns] += solution[:, bounds[index] : bounds[index + 1]]
-        delta *= np.float32(damping)
+    for expert, layer in layers.items():
+        step, solution = np.split(solution, [len(layer.columns)], axis=1)
+        deltas[expert][:, layer.columns] += step
+        deltas[expert] *= np.float32(damping)
+        if basis := bases.get(expert):
+            deltas[expert] = np.roll(deltas[expert], basis.groups[0], axis=1)
     return deltas
+
+
+def _project_layers(
+    design: SparseDesign, layers: dict[int, _Layer], bases: Mapping[int, Basis]
+) -> SparseDesign:
+    """Replace each of `layers` that has a basis by its coordinates, and return `design` on the result.
+
+    The coordinates are rotated so that the bias is again in column 0.
+    """
+    indices, signs, column_count = [], [], 0
+    for expert, layer in layers.items():
+        positions, layer_signs = np.arange(len(layer.columns)), np.ones(len(layer.columns), np.float32)
+        if basis := bases.get(expert):
+            groups = (basis.groups - basis.groups[0]) % basis.rank
+            used_groups, layer_signs = groups[layer.columns], basis.signs[layer.columns].astype(np.float32)
+            # Many buckets share a frequency, so only the batch shows which group has the frequent term.
+            frequencies, inherited = np.zeros((2, basis.rank), np.float32)
+            np.maximum.at(frequencies, used_groups, layer.frequencies[layer.columns])
+            np.maximum.at(inherited, used_groups, layer.inherited_relevance[layer.columns])
+            columns, positions = np.unique(used_groups, return_inverse=True)
+            weights = np.roll(basis.project_matrix(layer.weights), -basis.groups[0], axis=1)
+            layers[expert] = _Layer(weights, frequencies, np.where(inherited, inherited, 1), columns)
+        indices.append(column_count + positions)
+        signs.append(layer_signs)
+        column_count += len(layers[expert].columns)
+    entry_columns, entry_signs = (
+        np.concatenate(indices)[design.columns],
+        np.concatenate(signs)[design.columns],
+    )
+    return SparseDesign(entry_columns, design.offsets, column_count, entry_signs)
 
 
 def _solve_step(
@@ -155,7 +217,8 @@ def _solve_step(
     is_bias_entry = is_bias[design.columns]
     bias_offsets = np.append(0, np.cumsum(is_bias_entry))[design.offsets]
     bias_columns = (np.cumsum(is_bias) - 1)[design.columns[is_bias_entry]]
-    bias_design = SparseDesign(bias_columns, bias_offsets, int(is_bias.sum()))
+    bias_signs = None if design.signs is None else design.signs[is_bias_entry]
+    bias_design = SparseDesign(bias_columns, bias_offsets, int(is_bias.sum()), bias_signs)
     joint = BlockDesign(((design, term_basis), (bias_design, bias_basis)))
     batch.logits[...] += joint.multiply_weights(
         joint.join_blocks([term_basis.T @ decay, bias_basis.T @ decay[:, is_bias]])

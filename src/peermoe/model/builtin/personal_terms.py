@@ -1,6 +1,8 @@
-"""A clinic's private weights for the terms of single notes, which the two-note rule keeps out of updates.
+"""A clinic's private term weights, for what it cannot contribute in a small network.
 
-Each hash bucket has one weight, along the order of the labels. See journal/sum-attribution.md.
+One set is for the terms of single notes, which the two-note rule keeps out of updates. The other is for each
+term within a routed expert's notes, since too few clinics may have that expert to train it. Each hash bucket
+has one weight, along the order of the labels. See journal/sum-attribution.md and journal/rare-experts.md.
 """
 
 from typing import Final
@@ -14,14 +16,24 @@ from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.protocol import Tensors, Vector
 
 BUCKET_COUNT: Final = 32768
+_ROUTED_NAME: Final = "routed_terms"
+TENSOR_NAMES: Final = (_ROUTED_NAME, "terms")
 # In a larger network, some clinic has two notes with nearly every useful term.
 _MAX_NETWORK_NOTE_COUNT: Final = 10_000
-_PRECISION: Final = np.float32(1.0)
+_SINGLE_PRECISION: Final = np.float32(1.0)
+_ROUTED_PRECISION: Final = np.float32(3.0)
+# The loss's typical second derivative for one note, along the order of the labels.
+_NOTE_CURVATURE: Final = 0.05
+# Each expert's buckets are rotated by a multiple of this odd number.
+_ROUTE_STRIDE: Final = 40503
 _ITERATION_COUNT: Final = 6
 
 
-def _create_design(terms: HashRows, label_count: int) -> BlockDesign:
-    design = SparseDesign(terms.get_buckets(BUCKET_COUNT), terms.offsets, BUCKET_COUNT)
+def _create_design(name: str, terms: HashRows, routes: Indices, label_count: int) -> BlockDesign:
+    columns = terms.get_buckets(BUCKET_COUNT)
+    if name == _ROUTED_NAME:
+        columns = (columns + np.repeat(routes * _ROUTE_STRIDE, terms.lengths)) % BUCKET_COUNT
+    design = SparseDesign(columns, terms.offsets, BUCKET_COUNT)
     return BlockDesign([(design, get_label_basis(label_count)[:, :1])])
 
 
@@ -29,16 +41,27 @@ def is_applicable(shared: Tensors) -> bool:
     return is_ordered(shared) and float(shared["note_counts"][GENERAL_EXPERT]) <= _MAX_NETWORK_NOTE_COUNT
 
 
-def fit_weights(terms: HashRows, logits: Vector, labels: Indices) -> Vector:
+def fit_weights(terms: HashRows, routes: Indices, logits: Vector, labels: Indices) -> Tensors:
     """Updates `logits`."""
-    is_single = np.bincount(terms.get_buckets(BUCKET_COUNT), minlength=BUCKET_COUNT) == 1
-    # An infinite curvature keeps a bucket's weight at zero.
-    curvatures = np.where(is_single, 0, np.inf).astype(np.float32)
-    design = _create_design(terms, len(logits))
-    return solve_logistic(design, logits, labels, _PRECISION, curvatures, _ITERATION_COUNT)
+    weights = {}
+    for name in TENSOR_NAMES:
+        design = _create_design(name, terms, routes, len(logits))
+        columns = design.blocks[0][0].columns
+        # An infinite curvature keeps a bucket's weight at zero.
+        if name == _ROUTED_NAME:
+            is_routed = np.repeat(routes != GENERAL_EXPERT, terms.lengths)
+            counts = np.bincount(columns[is_routed], minlength=BUCKET_COUNT)
+            precision, curvatures = _ROUTED_PRECISION, np.where(counts, _NOTE_CURVATURE * counts, np.inf)
+        else:
+            counts = np.bincount(columns, minlength=BUCKET_COUNT)
+            precision, curvatures = _SINGLE_PRECISION, np.where(counts == 1, 0, np.inf)
+        weights[name] = solve_logistic(
+            design, logits, labels, precision, curvatures.astype(np.float32), _ITERATION_COUNT
+        )
+    return weights
 
 
-def apply_weights(terms: HashRows, logits: Vector, weights: Vector | None) -> Vector:
-    if weights is None:
-        return logits
-    return logits + _create_design(terms, len(logits)).multiply_weights(weights)
+def apply_weights(terms: HashRows, routes: Indices, logits: Vector, weights: Tensors) -> Vector:
+    for name, values in sorted(weights.items()):
+        logits = logits + _create_design(name, terms, routes, len(logits)).multiply_weights(values)
+    return logits

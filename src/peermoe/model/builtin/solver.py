@@ -5,12 +5,15 @@ Logits have shape (labels, notes) and weights (labels, columns), so that the lon
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Final, Protocol
+from typing import Final, Protocol, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.model.builtin.features import Indices
 from peermoe.model.protocol import Vector
+
+Float = TypeVar("Float", bound=np.floating)
 
 # The line search trusts its quadratic model up to this root-mean-square change of a logit.
 _MAX_LOGIT_STEP: Final = 1.5
@@ -30,30 +33,33 @@ class Design(Protocol):
 
 @dataclass(frozen=True)
 class SparseDesign:
-    """A matrix of ones in compressed sparse row form. No row may be empty."""
+    """A matrix of ones, or of `signs`, in compressed sparse row form. No row may be empty."""
 
     columns: Indices
     offsets: Indices
     column_count: int
+    signs: Vector | None = None
+
+    def _apply_signs(self, entries: NDArray[Float]) -> NDArray[Float]:
+        return entries if self.signs is None else np.multiply(entries, self.signs, out=entries)
 
     def multiply_weights(self, weights: Vector) -> Vector:
         logits = np.empty((len(weights), len(self.offsets) - 1), np.float32)
         if len(self.columns) <= _MAX_GATHERED_COLUMN_COUNT:
-            np.add.reduceat(
-                weights.take(self.columns, axis=1, mode="clip"), self.offsets[:-1], axis=1, out=logits
-            )
+            entries = self._apply_signs(weights.take(self.columns, axis=1, mode="clip"))
+            np.add.reduceat(entries, self.offsets[:-1], axis=1, out=logits)
             return logits
         for label_weights, label_logits in zip(weights, logits, strict=True):
-            np.add.reduceat(
-                label_weights.take(self.columns, mode="clip"), self.offsets[:-1], out=label_logits
-            )
+            entries = self._apply_signs(label_weights.take(self.columns, mode="clip"))
+            np.add.reduceat(entries, self.offsets[:-1], out=label_logits)
         return logits
 
     def multiply_residuals(self, residuals: Vector) -> Vector:
         lengths = np.diff(self.offsets)
         gradient = np.empty((len(residuals), self.column_count), np.float32)
         for label_residuals, label_gradient in zip(residuals.astype(np.float64), gradient, strict=True):
-            label_gradient[:] = np.bincount(self.columns, label_residuals.repeat(lengths), self.column_count)
+            entries = self._apply_signs(label_residuals.repeat(lengths))
+            label_gradient[:] = np.bincount(self.columns, entries, self.column_count)
         return gradient
 
     def count_columns(self) -> Vector:

@@ -12,6 +12,7 @@ from peermoe.columns import Note, join_words
 from peermoe.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.errors import InputError
 from peermoe.model.acuity import find_urgent_indices
+from peermoe.model.basis import Basis
 from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import FeatureCache, Indices, Reading, extract_other_readings
@@ -32,11 +33,13 @@ from peermoe.model.builtin.statistics import (
     detect_uninformative_labels,
     measure_calibration,
 )
-from peermoe.model.factors import Factors
+from peermoe.model.deltas import find_bases
+from peermoe.model.factors import Coordinates
 from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
 from peermoe.model.prediction import EMPTY_TEXT, UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.protocol import (
     SHARED,
+    Change,
     ExpertLoader,
     ExpertUpdate,
     HeldOutScore,
@@ -61,7 +64,9 @@ _COLUMN_PREFIX: Final = "column."
 class _Solution(NamedTuple):
     round_number: int
     batch: TrainingBatch
+    # Of the linear layers. An expert in `bases` has coordinates.
     deltas: dict[int, Vector]
+    bases: dict[int, Basis]
     validation_rows: Indices
     calibration: dict[str, float]
 
@@ -75,7 +80,7 @@ class BuiltinTrainer(SamplingTrainer):
         self._columns = spec.get_columns()
         self._clinic = clinic
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
-        self._term_weights: Vector | None = None
+        self._term_weights: Tensors = {}
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         # They are exported with the personal parts, for a trainer that has no notes to derive them from.
         self._local_columns: Mapping[str, LocalColumn] = {}
@@ -137,12 +142,17 @@ class BuiltinTrainer(SamplingTrainer):
         self._solution = solution = self._solve_round(round_number, shared, experts, load_expert)
         counts, _ = self._count_examples(self._notes, shared)
         for expert in experts:
-            # The notes may have changed since `select_experts`.
-            if solution.batch.get_expert_mask(expert).sum() < self._options.min_note_count:
-                continue
-            delta: dict[str, Vector | Factors] = {"linear": solution.deltas.pop(expert)}
-            delta |= self._compute_other_deltas(solution.batch, expert, shared, load_expert(expert))
-            yield ExpertUpdate(expert, delta, max(1, round(solution.batch.weight * int(counts[expert]))))
+            batch, deltas, count = solution.batch, solution.deltas, int(counts[expert])
+            if batch.get_expert_mask(expert).sum() < (min_count := self._options.min_note_count):
+                # Other clinics' saved work waits for this author, and a delta of zeros would not hide it.
+                batch, count = batch.borrow_notes(expert, min_count), min_count
+                if batch.get_expert_mask(expert).sum() < min_count:
+                    continue
+                deltas = self._solve_linear_layers(batch, shared, [expert], solution.bases, load_expert)
+            linear = deltas.pop(expert)
+            delta: dict[str, Change] = {"linear": Coordinates(linear) if expert in solution.bases else linear}
+            delta |= self._compute_other_deltas(batch, expert, shared, load_expert(expert))
+            yield ExpertUpdate(expert, delta, max(1, round(batch.weight * count)))
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
@@ -181,13 +191,15 @@ class BuiltinTrainer(SamplingTrainer):
     def _fit_personal_weights(self, rows: Indices, logits: Vector, shared: Tensors, is_sample: bool) -> None:
         # In a sample of the notes, a repeated term can look like a single note's.
         if is_sample or not personal_terms.is_applicable(shared):
-            self._term_weights = None
+            self._term_weights = {}
         else:
-            terms = self._notes.get_routed(shared).terms.select_rows(rows)
-            self._term_weights = personal_terms.fit_weights(terms, logits, self._notes.labels[rows])
+            routed = self._notes.get_routed(shared)
+            self._term_weights = personal_terms.fit_weights(
+                routed.terms.select_rows(rows), routed.routes[rows], logits, self._notes.labels[rows]
+            )
 
     def _apply_personal_weights(self, batch: RoutedNotes, logits: Vector) -> Vector:
-        return personal_terms.apply_weights(batch.terms, logits, self._term_weights)
+        return personal_terms.apply_weights(batch.terms, batch.routes, logits, self._term_weights)
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the routed experts, so that they are comparable between cohorts.
@@ -352,8 +364,7 @@ class BuiltinTrainer(SamplingTrainer):
 
     def export_personal(self) -> Tensors:
         columns = _encode_columns(self._local_columns)
-        terms = {} if self._term_weights is None else {"terms": self._term_weights}
-        return {"offsets": self._offsets, **terms, **columns}
+        return {"offsets": self._offsets, **self._term_weights, **columns}
 
     def import_personal(self, tensors: Tensors) -> None:
         shapes, columns = {}, {}
@@ -363,12 +374,15 @@ class BuiltinTrainer(SamplingTrainer):
                 columns[column] = LocalColumn(unit, bool(tensor.any()))
             else:
                 shapes[name] = tensor.shape
-        expected = {"offsets": self._offsets.shape, "terms": (personal_terms.BUCKET_COUNT,)}
+        term_shapes = dict.fromkeys(personal_terms.TENSOR_NAMES, (personal_terms.BUCKET_COUNT,))
+        expected = {"offsets": self._offsets.shape, **term_shapes}
         if not shapes.items() <= expected.items():
             raise InputError(f"the personal tensors are {shapes}, expected a subset of {expected}")
         self._local_columns = columns
         self._offsets = np.array(tensors.get("offsets", np.zeros_like(self._offsets)), np.float32)
-        self._term_weights = np.array(tensors["terms"], np.float32) if "terms" in tensors else None
+        self._term_weights = {
+            name: np.array(tensors[name], np.float32) for name in term_shapes if name in tensors
+        }
 
     # A model with further expert tensors overrides the next five methods.
 
@@ -397,7 +411,7 @@ class BuiltinTrainer(SamplingTrainer):
 
     def _compute_other_deltas(
         self, batch: TrainingBatch, expert: int, shared: Tensors, weights: Tensors
-    ) -> Mapping[str, Vector | Factors]:
+    ) -> Mapping[str, Change]:
         """Return the delta of each tensor but `linear`. `batch.logits` includes the linear layers' step."""
         return {name: np.zeros_like(tensor) for name, tensor in weights.items() if name != "linear"}
 
@@ -434,6 +448,18 @@ class BuiltinTrainer(SamplingTrainer):
                 is_selected[positions[: self._options.min_note_count]] = True
         return shuffled[is_selected], np.flatnonzero(is_validation)[-MAX_VALIDATION_NOTE_COUNT:]
 
+    def _solve_linear_layers(
+        self,
+        batch: TrainingBatch,
+        shared: Tensors,
+        experts: Sequence[int],
+        bases: Mapping[int, Basis],
+        load_expert: ExpertLoader,
+    ) -> dict[int, Vector]:
+        linear_layers = {expert: load_expert(expert)["linear"] for expert in experts}
+        general = load_expert(GENERAL_EXPERT)["linear"]
+        return compute_linear_deltas(batch, shared, linear_layers, general, self._options, bases)
+
     def _solve_round(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> _Solution:
@@ -455,9 +481,12 @@ class BuiltinTrainer(SamplingTrainer):
             logits.sum(axis=0),
             _UNINFORMATIVE_LABEL_WEIGHT if is_uninformative else 1.0,
         )
-        linear_layers = {expert: load_expert(expert)["linear"] for expert in experts}
-        general = load_expert(GENERAL_EXPERT)["linear"]
-        deltas = compute_linear_deltas(batch, shared, linear_layers, general, self._options)
+        bases = {
+            expert: basis
+            for expert in experts
+            if (basis := find_bases(self._spec, expert, load_expert(expert)).get("linear"))
+        }
+        deltas = self._solve_linear_layers(batch, shared, experts, bases, load_expert)
         available_count = notes.estimate_route_counts(shared, ~notes.get_validation_mask(shared))[
             GENERAL_EXPERT
         ]
@@ -469,6 +498,7 @@ class BuiltinTrainer(SamplingTrainer):
             round_number,
             batch,
             deltas,
+            bases,
             validation_rows,
             measure_calibration(validation_logits.sum(axis=0), notes.labels[validation_rows]),
         )

@@ -14,7 +14,8 @@ from peermoe.model.protocol import ModelSpec
 MODEL_NAME: Final = "neural"
 DEFAULT_EXPERT_BYTES: Final = 20_000_000
 _MIN_WIDTH: Final = 16
-_UPDATE_RANK: Final = 16
+# The general expert and eight routed ones.
+_EXPERTS_PER_ROUND: Final = 9
 _TRIAGE_LABEL_COUNT: Final = 5
 _MAX_EXPERT_BYTES: Final = 256 << 20
 # The directions of the embedding space whose variance the gate measures.
@@ -87,6 +88,6 @@ def create_spec(
             "axes": (axis_count, dimension),
             "axis_variances": (axis_count,),
         },
-        update_rank=_UPDATE_RANK,
+        experts_per_round=_EXPERTS_PER_ROUND,
         options=msgspec.structs.asdict(parsed),
     )

@@ -15,7 +15,7 @@ from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scal
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.trainer import BuiltinTrainer, _Solution
-from peermoe.model.factors import Factors
+from peermoe.model.deltas import find_bases
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.neural import gate, personal_head
 from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits, create_zero_deltas
@@ -28,7 +28,16 @@ from peermoe.model.neural.notes import (
     route_embedded_notes,
 )
 from peermoe.model.neural.spec import read_options
-from peermoe.model.protocol import SHARED, ExpertLoader, ModelSpec, RoutedBatch, SharedUpdate, Tensors, Vector
+from peermoe.model.protocol import (
+    SHARED,
+    Change,
+    ExpertLoader,
+    ModelSpec,
+    RoutedBatch,
+    SharedUpdate,
+    Tensors,
+    Vector,
+)
 from peermoe.model.sampling import NoteSample
 from peermoe.progress import ProgressCallback
 
@@ -176,7 +185,10 @@ class NeuralTrainer(BuiltinTrainer):
 
         def load_linear(expert: int) -> Tensors:
             linear = (shared if expert == SHARED else load_expert(expert))["linear"]
-            return {"linear": linear + solution.deltas[expert] if expert in solution.deltas else linear}
+            if (delta := solution.deltas.get(expert)) is None:
+                return {"linear": linear}
+            basis = solution.bases.get(expert)
+            return {"linear": linear + (basis.expand_coordinates(delta) if basis else delta)}
 
         batch = solution.batch
         draws = self._create_generator(solution.round_number, "dropout").random(len(batch.rows))
@@ -219,10 +231,11 @@ class NeuralTrainer(BuiltinTrainer):
 
     def _compute_other_deltas(
         self, batch: TrainingBatch, expert: int, shared: Tensors, weights: Tensors
-    ) -> Mapping[str, Vector | Factors]:
+    ) -> Mapping[str, Change]:
         positions = self._select_dense_positions(self._notes, batch.rows, expert, shared)
+        bases = find_bases(self._spec, expert, weights)
         if not len(positions):
-            return create_zero_deltas(weights)
+            return create_zero_deltas(weights, bases)
         rows, logits = batch.rows[positions], batch.logits[:, positions]
         if expert == GENERAL_EXPERT:
             # Where the embedding has seen all that the terms have, the general network must suffice alone.
@@ -237,6 +250,7 @@ class NeuralTrainer(BuiltinTrainer):
             batch.labels[positions],
             logits,
             weights,
+            bases,
             compute_scaled_basis(shared),
             _PRIOR_PRECISION * compute_prior_scale(expert, shared),
             _GENERAL_PROXIMAL / len(logits) ** 2

@@ -66,12 +66,12 @@ def convert_tensor(tensor: torch.Tensor) -> Vector:
     return tensor.detach().to("cpu", torch.float32, copy=True).numpy()
 
 
-def _match_pattern(pattern: str, name: str) -> re.Match[str] | None:
+def match_pattern(pattern: str, name: str) -> re.Match[str] | None:
     return re.fullmatch(re.escape(pattern).replace(r"\*", ".*?").replace(r"\{expert\}", r"(\d+)"), name)
 
 
 def _is_frozen(declaration: Declaration, name: str, tensor: torch.Tensor) -> bool:
-    if any(_match_pattern(pattern, name) for pattern in declaration.frozen):
+    if any(match_pattern(pattern, name) for pattern in declaration.frozen):
         return True
     if isinstance(tensor, torch.nn.Parameter):
         return not tensor.requires_grad
@@ -86,7 +86,7 @@ def _assign_tensor(declaration: Declaration, slot: Slot) -> Iterator[tuple[int, 
         (field, match)
         for field in _FIELDS
         for pattern in getattr(declaration, field)
-        if (match := _match_pattern(pattern, name))
+        if (match := match_pattern(pattern, name))
     )
     field, match = next(matches, ("", None))
     if match is None:
@@ -116,7 +116,7 @@ def _group_tensors(declaration: Declaration, module: torch.nn.Module) -> dict[in
     # A misspelt personal pattern would let a broader one send the tensor to peers.
     for field in (*_FIELDS, "frozen"):
         for pattern in getattr(declaration, field):
-            if not any(_match_pattern(pattern, name) for name in tensors):
+            if not any(match_pattern(pattern, name) for name in tensors):
                 raise InputError(f"the {field} pattern {pattern!r} matches no tensor of the module")
     groups: dict[int, dict[str, Slot]] = defaultdict(dict, {SHARED: {}, PERSONAL: {}})
     first_uses: dict[int, tuple[str, list[int]]] = {}

@@ -1,6 +1,6 @@
 """What the adapter must know about a module."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -34,6 +34,11 @@ class Declaration:
     # Shared or expert tensors that never change, such as a table of positions in a floating-point buffer.
     # Parameters without `requires_grad`, and buffers of integers or with infinities, need not be listed.
     frozen: Sequence[str] = ()
+    # Under `lowrank`: a pattern of expert tensors -> their rank along the longer side. The first match
+    # counts, and other tensors are dense. With None, the ranks follow from the experts' size and number.
+    ranks: Mapping[str, int] | None = None
+    # Merges between two changes of the basis; 0 means never. None is the network's default.
+    fold_interval: int | None = None
 
     # Returns the indices of the experts that each text reads, with one row per text; negative values are
     # padding. It must not depend on expert weights. With None, every text reads every expert.
@@ -66,3 +71,8 @@ class Declaration:
         for field in ("batch_size", "epoch_count", "max_note_count", "experts_per_round", "thread_count"):
             if (value := getattr(self, field)) < 1:
                 raise InputError(f"{field} is {value}; expected 1 or more")
+        for pattern, rank in (self.ranks or {}).items():
+            if rank < 1:
+                raise InputError(f"ranks[{pattern!r}] is {rank}; expected 1 or more")
+        if (self.fold_interval or 0) < 0:
+            raise InputError(f"fold_interval is {self.fold_interval}; expected 0 or more")

@@ -5,8 +5,8 @@ import torch
 
 from peermoe.errors import InputError
 from peermoe.model.mean_aggregator import SAMPLE_SIZE_OPTION
-from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Trainer
-from peermoe.model.pytorch.binding import BoundModule
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Rank, Tensors, Trainer
+from peermoe.model.pytorch.binding import BoundModule, match_pattern
 from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.initial_weights import InitialWeights
 from peermoe.model.pytorch.probe import (
@@ -15,6 +15,17 @@ from peermoe.model.pytorch.probe import (
     detect_weight_normalisation,
 )
 from peermoe.model.pytorch.trainer import TorchTrainer
+from peermoe.model.ranks import find_long_axis
+
+
+def _resolve_ranks(declaration: Declaration, module: BoundModule) -> dict[str, Rank]:
+    slots, ranks = module.list_slots(0), dict[str, Rank]()
+    for pattern, rank in (declaration.ranks or {}).items():
+        if not (names := [name for name, slot in slots.items() if match_pattern(pattern, slot.name)]):
+            raise InputError(f"the ranks pattern {pattern!r} matches no trained tensor of expert 0")
+        for name in names:
+            ranks.setdefault(name, Rank(find_long_axis(tuple(slots[name].get_view().shape)), rank))
+    return ranks
 
 
 class TorchModel:
@@ -37,6 +48,8 @@ class TorchModel:
             shared_shapes=module.get_shapes(SHARED),
             frozen_shapes=module.get_shapes(FROZEN) or msgspec.UNSET,
             exact_tensors=tuple(buffer_names) or msgspec.UNSET,
+            ranks=msgspec.UNSET if declaration.ranks is None else (_resolve_ranks(declaration, module),),
+            fold_interval=msgspec.UNSET if declaration.fold_interval is None else declaration.fold_interval,
             fingerprint=compute_fingerprint(declaration, module) or msgspec.UNSET,
             # PyTorch's initialisers are not bit-reproducible across releases and processors.
             seeded=False,
