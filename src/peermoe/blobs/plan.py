@@ -100,6 +100,7 @@ class MergePlan(msgspec.Struct, frozen=True, array_like=True):
     lineage: int
     parent_version: int
     released_terms: tuple[ReleasedTerm, ...] = ()
+    folds: bool = False
 
     def list_sources(self) -> list[BlobSource]:
         return [self.parent, *self.remainders]

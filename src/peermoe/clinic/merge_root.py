@@ -111,7 +111,7 @@ class MergeRoot:
     ) -> tuple[MergeResult, list[Transfer]]:
         """The blobs are the package, the step, and under a lossy encoding its remainder."""
         parent, *added = inputs
-        version = compute_version(self._context.packages, plan.expert, parent, total, added)
+        version = compute_version(self._context.packages, plan.expert, parent, total, added, plan.folds)
         has_package = version.package is not version.weights
         package = _create_transfer(version.package, None if has_package else version.digest)
         step = _create_transfer(version.step)

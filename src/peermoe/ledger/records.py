@@ -345,6 +345,8 @@ class VersionCommitted(_Record, BlobDigestMixin, frozen=True, kw_only=True, tag=
     defers_remainder: bool = False
     # True if the parent's remainder had no live holder, so that a later merge adds it.
     defers_parent_remainder: bool = False
+    # True if the merge has added the coordinates to the snapshot, and started the next generation of bases.
+    folds: bool = False
 
 
 class RemainderSaved(_Record, frozen=True, kw_only=True, tag="remainder_saved"):

@@ -18,6 +18,7 @@ class ReleasedVersion(msgspec.Struct, BlobDigestMixin, gc=False, omit_defaults=T
     package_size: int = 0
     remainder_ids: tuple[str, ...] = ()
     norm_history: NormHistory | None = None
+    generation: int = 0
 
 
 class ReleasedLineage(msgspec.Struct, frozen=True, array_like=True):

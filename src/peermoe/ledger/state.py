@@ -58,6 +58,8 @@ class Version(msgspec.Struct, BlobDigestMixin, kw_only=True):
     remainder_ids: tuple[str, ...] = ()
     # Its lineage's history, which a rollback restores. None for version 0 and the versions of 0.1.0.
     norm_history: merge_rule.NormHistory | None = None
+    # The folds that precede its weights.
+    generation: int = 0
 
 
 class Lineage(msgspec.Struct, kw_only=True):
@@ -608,6 +610,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if is_merge:
             chain.norm_history = record.norm_history or chain.norm_history
         version = self._append_version(record, parent.merge_count + is_merge, remainder_ids)
+        version.generation = parent.generation + record.folds
         if is_merge:
             version.parent_digest, version.step_digest = parent.digest, record.step_digest
             version.step_size = record.step_size
@@ -675,6 +678,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         version = self._append_version(
             record, parent.merge_count + (record.digest != parent.digest), record.remainder_ids
         )
+        version.generation = target.generation
         version.round += record.is_after_round
         if not (record.is_after_round or self.is_round_open):
             self.legacy.rollback_sequences.setdefault(record.round, version.sequence)
@@ -794,6 +798,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 head.package_size,
                 head.remainder_ids,
                 head.norm_history,
+                head.generation,
             )
         self.releases.by_name[record.name] = Release(
             record.round, record.created_at, record.is_daily, lineages

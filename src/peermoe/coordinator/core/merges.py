@@ -31,6 +31,7 @@ from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.state import Version
 from peermoe.masking.shares import can_unmask
 from peermoe.model.aggregation import MIN_TERM_COUNT
+from peermoe.model.ranks import choose_fold_interval
 from peermoe.protocol.control import Merged, MergeFailed, MergeResult, Replicate
 
 _MAX_PLANS = 4
@@ -190,7 +191,8 @@ class MergeTracker:
                 return
             remainders = find_remainders(context, chain.expert, head)
             root = plan_reduction(context, terms, roots, batches)
-            plan = MergePlan(chain.expert, parent, remainders.sources, root, lineage, head.number)
+            folds = self._is_fold_due(chain.expert, head, mergeable)
+            plan = MergePlan(chain.expert, parent, remainders.sources, root, lineage, head.number, folds)
             self._merges[lineage] = _Merge(
                 plan,
                 self._registry.start_attempt(plan, roots),
@@ -203,6 +205,12 @@ class MergeTracker:
             )
             return
         self._on_outcome(MergeOutcome(lineage, failure=failure))
+
+    def _is_fold_due(self, expert: int, head: Version, mergeable: list[HeldContribution]) -> bool:
+        """Staggered by expert. A merge of only API deltas must not round the trainers' coordinates again."""
+        interval = choose_fold_interval(self._state.genesis.model) * self._context.codec.has_coordinates
+        is_trained = not all(held.pending.record.is_external for held in mergeable)
+        return bool(interval) and is_trained and (head.merge_count + 1 + expert) % interval == 0
 
     def _describe_unmergeable(self, lineage: int) -> str:
         pending = self._state.lineages[lineage].pending.values()
@@ -416,6 +424,7 @@ class MergeTracker:
             package_size=result.package_size,
             added_remainder_ids=merge.remainders.added_ids,
             defers_parent_remainder=merge.remainders.defers_parent,
+            folds=plan.folds,
         )
         self._context.outbox.append_record(record)
         self._context.placement.record_sizes([term.size for term in merge.attempt.terms])
