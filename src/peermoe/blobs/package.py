@@ -45,6 +45,8 @@ _COARSE, _FINE = ENCODINGS["int8"], ENCODINGS["int16"]
 _MAX_FOLDED_BYTES: Final = 0.3
 # Up to this ratio of the flattened values to the new ones, int8 loses about 2.5% of the new ones' norm.
 _MAX_COARSE_RATIO: Final = 4
+# Writing a smaller part again costs less than a file of its own.
+_MIN_SHARED_BYTES: Final = 128 << 10
 _NO_BLOCKS: Final = encode_blocks(FLOAT32, np.empty(0, np.float32))
 
 InitialTensors = Mapping[str, Vector | FactoredMatrix]
@@ -63,7 +65,7 @@ class _State(msgspec.Struct, frozen=True, array_like=True):
 
 class _Package(msgspec.Struct, frozen=True, array_like=True):
     state: _State
-    # An encoded `_Snapshot`, or nothing for seeded initial weights. It ends the blob.
+    # An encoded `_Snapshot`, or nothing for seeded initial weights.
     snapshot: memoryview
 
 
@@ -106,6 +108,27 @@ def read_weights_digest(blob: Buffer) -> str | None:
     if len(blob) < _HEADER.size or blob[: len(_MAGIC)] != _MAGIC:
         return None
     return str(_HEADER.unpack_from(blob)[2].hex())
+
+
+def list_stable_ranges(package: Buffer) -> list[slice]:
+    """Return the large parts of the package's snapshot, which most merges leave unchanged."""
+    if not _has_header(package, _MAGIC):
+        return []
+    try:
+        snapshot = _unpack_snapshot(_unpack_package(package))
+    except ValueError:
+        # A holder stores any blob that has its digest.
+        return []
+    parts = (
+        snapshot.base,
+        snapshot.flattened.values,
+        *(b.values for _, b in snapshot.folded),
+        snapshot.dense.values,
+    )
+    starts = (
+        (_get_address(part) - _get_address(package), part) for part in parts if len(part) >= _MIN_SHARED_BYTES
+    )
+    return [slice(start, start + len(part)) for start, part in starts]
 
 
 class PackageCodec:
@@ -333,6 +356,10 @@ class PackageCodec:
 
 def _has_header(blob: Buffer, magic: bytes) -> bool:
     return len(blob) >= _HEADER.size and _HEADER.unpack_from(blob)[:2] == (magic, _FORMAT_VERSION)
+
+
+def _get_address(buffer: Buffer) -> int:
+    return np.frombuffer(buffer, np.uint8).ctypes.data
 
 
 def _pack_blob(magic: bytes, digest: str, message: _Package | _Step) -> memoryview:

@@ -16,6 +16,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from blake3 import blake3
 
+from peermoe.blobs.blob_files import BlobFiles
 from peermoe.durations import DEFERRAL_S, OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
@@ -28,7 +29,6 @@ from peermoe.storage.database import (
     is_corruption,
     rename_corrupt_database,
 )
-from peermoe.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +76,8 @@ class Entry(NamedTuple):
     pin: Pin
     data: bytes | memoryview
     metadata: bytes = b""
+    # The ranges of `data` that other blobs probably have too.
+    shared_ranges: Sequence[slice] = ()
 
 
 class _Put(NamedTuple):
@@ -140,6 +142,7 @@ class BlobStore:
         # Deletes cached files from the same disk, on the writer's thread. Returns False if there are none.
         self.free_cache_space: Callable[[], bool] = lambda: False
         self._directory = directory / "blobs"
+        self._blob_files = BlobFiles(self._directory)
         self._database_file = directory / "blobs.sqlite"
         self._environment = environment
         self._limit_bytes = limit_bytes
@@ -259,7 +262,7 @@ class BlobStore:
         try:
             self._restore_database()
             self._directory.mkdir(exist_ok=True)
-            return set(os.listdir(self._directory))
+            return self._blob_files.list_digests()
         except OSError:
             return set()
 
@@ -277,7 +280,7 @@ class BlobStore:
         """Return None if the blob is damaged or missing. Raises if the read fails for another reason."""
         try:
             if size > _MAX_INLINE_BYTES:
-                data = (self._directory / digest).read_bytes()
+                data = self._blob_files.read_blob(digest, size)
             else:
                 query = "SELECT content FROM blobs WHERE digest = ?"
                 (data,) = self._database.execute(query, (digest,)).fetchone() or (b"",)
@@ -320,7 +323,10 @@ class BlobStore:
         except sqlite3.OperationalError as error:
             # A node must start on a full disk. Only the next start reads these rows, and verifies them again.
             logger.warning("cannot delete the obsolete rows of %s: %s", self._database_file, error)
-        self._delete_files(os.listdir(self._directory) - self.sizes.keys())
+        self._blob_files.adopt_blobs(
+            {key: size for key, size in self.sizes.items() if size > _MAX_INLINE_BYTES}
+        )
+        self._blob_files.delete_files(os.listdir(self._directory) - self.sizes.keys())
 
     def _open_database(self) -> sqlite3.Connection:
         """By default the database and its log would keep the size of their highest peak."""
@@ -380,7 +386,7 @@ class BlobStore:
         contributed = {pin.digest for pin in self.pins if pin.clinic} - self.unreadable_digests
         contribution_bytes = sum(map(self.sizes.__getitem__, contributed))
         for put in puts:
-            sizes = {pin.digest: len(data) for pin, data, _ in put.entries if pin.digest not in digests}
+            sizes = {pin.digest: len(data) for pin, data, *_ in put.entries if pin.digest not in digests}
             new_bytes, available = sum(sizes.values()), free_bytes - put.reserved_bytes
             is_contribution = any(entry.pin.clinic for entry in put.entries)
             if is_contribution and available + contribution_bytes < new_bytes:
@@ -424,22 +430,22 @@ class BlobStore:
                     return refusal
                 damaged = {
                     pin.digest: data
-                    for pin, data, _ in entries
+                    for pin, data, *_ in entries
                     if pin.digest not in new_blobs and not self._is_intact(pin.digest, len(data))
                 }
                 # A concurrent reader would take a truncated file for a corrupt one.
-                self._delete_files(freed & new_blobs.keys())
-                self._write_blobs(new_blobs | damaged)
+                self._blob_files.delete_files(freed & new_blobs.keys())
+                self._write_blobs(new_blobs | damaged, entries)
                 self._write_pins((entry.pin, entry.metadata) for entry in entries)
         except (OSError, *DATABASE_ERRORS) as error:
-            self._delete_files(new_blobs)
+            self._blob_files.delete_files(new_blobs)
             if not isinstance(error, OSError) and is_corruption(error, self._database_file):
                 self._rebuild_database(error)
             return RefusalError("disk_full", f"cannot write to {self._directory.parent}: {error}")
         finally:
             # Files are deleted after the commit, so that a crash leaves no pin without its file. They are
             # deleted after a failed commit too, because a full disk needs the space.
-            self._delete_files(freed - new_blobs.keys())
+            self._blob_files.delete_files(freed - new_blobs.keys())
         return None
 
     def _rebuild_database(self, cause: Exception) -> None:
@@ -470,16 +476,12 @@ class BlobStore:
             return RefusalError("disk_full", _describe_shortage(new_bytes, free_bytes))
         return None
 
-    def _write_blobs(self, blobs: dict[str, bytes | memoryview]) -> None:
-        # A file counts only once its row is committed, so it needs no temporary name.
-        files = {digest: data for digest, data in blobs.items() if len(data) > _MAX_INLINE_BYTES}
-        for digest, data in files.items():
-            with (self._directory / digest).open("wb") as file:
-                file.write(data)
-                file.flush()
-                os.fsync(file.fileno())
-        if files:
-            sync_directory(self._directory)
+    def _write_blobs(self, blobs: dict[str, bytes | memoryview], entries: Sequence[Entry]) -> None:
+        ranges = {entry.pin.digest: entry.shared_ranges for entry in entries}
+        files = {
+            digest: (data, ranges[digest]) for digest, data in blobs.items() if len(data) > _MAX_INLINE_BYTES
+        }
+        self._blob_files.write_blobs(files)
         rows = [(digest, len(data), None if digest in files else data) for digest, data in blobs.items()]
         self._database.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)", rows)
 
@@ -492,12 +494,6 @@ class BlobStore:
 
     def _delete_rows(self, digests: Iterable[str]) -> None:
         self._database.executemany("DELETE FROM blobs WHERE digest = ?", [(digest,) for digest in digests])
-
-    def _delete_files(self, digests: Iterable[str]) -> None:
-        """A file that cannot be deleted now is deleted at the next start."""
-        for digest in digests:
-            with contextlib.suppress(OSError):
-                (self._directory / digest).unlink()
 
     async def _scrub_blobs(self) -> None:
         while True:

@@ -13,7 +13,7 @@ from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
-from peermoe.blobs.package import read_weights_digest
+from peermoe.blobs.package import list_stable_ranges, read_weights_digest
 from peermoe.blobs.store import DiskLimitError, Entry, Pin
 from peermoe.blobs.upload import place_blobs, request_store
 from peermoe.clinic.context import ClinicContext
@@ -269,7 +269,11 @@ class Holder:
 def _label_package(entry: Entry) -> Entry:
     """A package's metadata is the digest of its weights."""
     digest = None if entry.pin.clinic else read_weights_digest(entry.data)
-    return entry._replace(metadata=msgspec.msgpack.encode(digest)) if digest else entry
+    if not digest:
+        return entry
+    return entry._replace(
+        metadata=msgspec.msgpack.encode(digest), shared_ranges=list_stable_ranges(entry.data)
+    )
 
 
 async def _await_stored(task: asyncio.Task[Stored | RefusalError]) -> Stored:

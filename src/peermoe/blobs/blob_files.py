@@ -1,0 +1,102 @@
+"""The files of a store's large blobs. A part that several blobs have in common is stored once.
+
+DIGEST is the blob itself, or, if it is shorter, a MessagePack array of bytes and the names of parts.
+DIGEST.part is a part with that digest.
+"""
+
+import contextlib
+import os
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from blake3 import blake3
+
+from peermoe.blobs.codec import Buffer
+from peermoe.storage.files import sync_directory
+
+_PART_NAME: Final = re.compile(r"[0-9a-f]{64}\.part")
+
+
+class BlobFiles:
+    """One thread writes, while others may read. Reads and writes raise OSError."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        # digest -> the names of its parts
+        self._parts: dict[str, list[str]] = {}
+
+    def read_blob(self, digest: str, size: int) -> bytes:
+        """The caller verifies the result."""
+        if len(content := (self._directory / digest).read_bytes()) == size:
+            return content
+        return b"".join(
+            (self._directory / item).read_bytes() if isinstance(item, str) else item
+            for item in _decode_items(content)
+        )
+
+    def adopt_blobs(self, sizes: Mapping[str, int]) -> None:
+        """Keep the parts of the verified blobs that an earlier process wrote."""
+        for digest, size in sizes.items():
+            if (path := self._directory / digest).stat().st_size != size:
+                self._parts[digest] = [
+                    item for item in _decode_items(path.read_bytes()) if isinstance(item, str)
+                ]
+
+    def list_digests(self) -> set[str]:
+        """Return the blobs that have all their files."""
+        names = set(os.listdir(self._directory))
+        return {name for name in names if names.issuperset(self._parts.get(name, ()))}
+
+    def write_blobs(self, blobs: Mapping[str, tuple[Buffer, Sequence[slice]]]) -> None:
+        """Each blob comes with the ascending ranges that others may share. Returns once all are fsynced."""
+        for digest, (content, ranges) in blobs.items():
+            view, items, start = memoryview(content), list[str | memoryview](), 0
+            for shared in ranges:
+                name = f"{blake3(view[shared]).hexdigest()}.part"
+                is_stored = self._has_content(name, view[shared])
+                self._parts.setdefault(digest, []).append(name)
+                if not is_stored:
+                    self._write_file(name, view[shared])
+                items += view[start : shared.start], name
+                start = shared.stop
+            self._write_file(digest, msgspec.msgpack.encode([*items, view[start:]]) if ranges else content)
+        if blobs:
+            sync_directory(self._directory)
+
+    def delete_files(self, names: Iterable[str]) -> None:
+        """Parts stay while a blob has them. The next start deletes a file that cannot be deleted now."""
+        unused = set(names)
+        unused.update(*[self._parts.pop(name, ()) for name in unused])
+        for name in unused.difference(*self._parts.values()) if unused else ():
+            with contextlib.suppress(OSError):
+                (self._directory / name).unlink()
+
+    def _has_content(self, name: str, content: memoryview) -> bool:
+        """A part that no blob has may be left from a failed write, and so not be on the disk yet."""
+        if not any(name in names for names in self._parts.values()):
+            return False
+        with contextlib.suppress(OSError):
+            return (self._directory / name).read_bytes() == content.tobytes()
+        return False
+
+    def _write_file(self, name: str, content: Buffer) -> None:
+        # A file counts only once its blob's row is committed, so it needs no temporary name.
+        with (self._directory / name).open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def _decode_items(content: bytes) -> list[str | bytes]:
+    """Return nothing for a damaged file."""
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        items = msgspec.msgpack.decode(content, type=list)
+        if all(
+            isinstance(item, bytes) or (isinstance(item, str) and _PART_NAME.fullmatch(item))
+            for item in items
+        ):
+            return items
+    return []
