@@ -53,7 +53,9 @@ class Cohort:
     def save_contribution(self, author, holders, **fields):
         self.state.apply_record(record := build_save(self.state, author, holders=tuple(holders), **fields))
         for holder in holders:
-            self.context.holdings.add_report(holder, Pin(0, 0, record.digest, author), record.norm, size=9000)
+            self.context.holdings.add_report(
+                holder, Pin(0, record.base_version, record.digest, author), record.norm, size=9000
+            )
         self.tracker.advance_merges()
 
     def take_messages(self):

@@ -192,7 +192,9 @@ class MergeTracker:
             remainders = find_remainders(context, chain.expert, head)
             root = plan_reduction(context, terms, roots, batches)
             folds = self._is_fold_due(chain.expert, head, mergeable)
-            plan = MergePlan(chain.expert, parent, remainders.sources, root, lineage, head.number, folds)
+            plan = MergePlan(
+                chain.expert, parent, remainders.sources, root, lineage, head.number, folds=folds
+            )
             self._merges[lineage] = _Merge(
                 plan,
                 self._registry.start_attempt(plan, roots),

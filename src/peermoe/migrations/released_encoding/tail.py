@@ -1,4 +1,4 @@
-"""Encodes a deferred remainder's matrix at a given quantisation step, in as few bits as that step allows.
+"""Decodes the tail of a deferred remainder: a matrix that is rounded to a quantisation step.
 
 The rounded values are stored losslessly: each block of rows as its difference from a linear prediction by the
 first rows. Bit-reproducible: all products are of integers that float64 represents exactly.
