@@ -34,7 +34,7 @@ from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.model.synthetic import compute_clinic_experts
 from peermoe.protocol import control
-from peermoe.protocol.byte_limits import compute_clinic_allowance, estimate_period_s
+from peermoe.protocol.byte_limits import create_allowance, estimate_period_s
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.testing.cluster.network import NetworkFiles
 from peermoe.transport.connection import BulkData, Connection, Response
@@ -75,7 +75,7 @@ class Setup:
 
     def create_endpoint(self, name: str, tasks: TaskOwner) -> Endpoint:
         period_s = estimate_period_s(self.genesis, 0, None)
-        limiter = ByteLimiter(compute_clinic_allowance(self.genesis), period_s, is_clinic=True)
+        limiter = ByteLimiter(create_allowance(self.genesis, period_s), is_clinic=True)
         credentials = self.files.get_credentials(name)
         return Endpoint(self.genesis.network, credentials, LinkConfig(), tasks, limiter=limiter)
 

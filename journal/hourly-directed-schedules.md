@@ -19,3 +19,5 @@ The round now opens without a shared step. `tests/deterministic/test_starved_sha
 
 **The upgrade from the first release** restarts every node, and a clinic's second restart then took over 60 s. That test now runs whole with 1 MB experts and the same
 timeouts. With the default model it is an expected failure.
+
+**Later.** [Grants to epochs](restart-tokens.md) fixed the cause, and those tests have their original models again.

@@ -13,6 +13,7 @@ from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.errors import RefusalError
 from peermoe.protocol import control
+from peermoe.transport.allowance import Allowance
 from peermoe.transport.limiter import ByteLimiter
 from tests.deterministic.runtime import Process, World
 from tests.transport.nodes import Network, open_network
@@ -22,7 +23,7 @@ HANDLER = mock.Mock(max_frame_bytes=1024)
 
 def create_endpoint(dial_coordinator, period_s=1.0):
     endpoint = mock.Mock(dial_coordinator=dial_coordinator)
-    endpoint.link.limiter = ByteLimiter(840e3, period_s, is_clinic=True)
+    endpoint.link.limiter = ByteLimiter(Allowance(840e3, period_s), is_clinic=True)
     return endpoint
 
 
@@ -63,7 +64,7 @@ async def test_rejected_certificate_costs_about_twenty_handshakes_an_hour(tmp_pa
         error = raised.value
     with mock.patch("random.uniform", return_value=1):
         times = (await asyncio.to_thread(list_dial_times, {"primary": error}, 3600))["primary"]
-    assert times[:4] == [0, 1, 3, 7]
+    assert [time - times[0] for time in times[:4]] == pytest.approx([0, 1, 3, 7])
     assert len(times) <= 20
 
 
@@ -108,6 +109,8 @@ async def test_optional_messages_wait_for_spare_tokens_and_those_of_a_round_do_n
         link.send_message(message, 0.0)
     await asyncio.sleep(0.3)
     link.connection.send_notification.assert_called_once_with(urgent)
+    # Only the first request has a turn.
+    link.check_allowance(control.Declaration(8, 0, "base", "0" * 64, 1))
     with pytest.raises(RefusalError, match="allowance is used up; retry in"):
         link.check_allowance(declaration)
     link.connection.pay_peer.return_value = True

@@ -6,6 +6,7 @@ import pytest
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.protocol.control import Welcome
+from peermoe.transport.allowance import Allowance
 from tests.deterministic.runtime import Process, World
 
 
@@ -26,7 +27,9 @@ def test_silent_connection_starts_keepalives_only_if_the_coordinator_was_up(dial
         intervals.append(connection.watch_liveness.call_args.args[0])
 
     endpoint = mock.Mock(dial_coordinator=dial_coordinator)
-    endpoint.link.limiter = mock.Mock(idle_probe_s=12, refill_rate=1e6)
+    endpoint.link.limiter = mock.AsyncMock(
+        idle_probe_s=12, refill_rate=1e6, reconnection_s=0, allowance=Allowance(1, 1)
+    )
     dialer = process.run_function(CoordinatorDialer, endpoint)
     process.create_task(dialer.maintain_connection("primary", serve_connection))
     world.run_until(80)

@@ -12,7 +12,7 @@ from peermoe.protocol.byte_limits import (
     compute_urgent_probes,
     estimate_restart_wait_s,
 )
-from peermoe.transport.limiter import HANDSHAKE_BYTES
+from peermoe.transport.allowance import DIAL_BYTES
 from tests.ledger.builders import create_genesis
 
 FULL_SIZE = create_genesis(expert_count=64, expert_length=5_000_000)
@@ -53,7 +53,7 @@ def test_restart_wait_with_hourly_rounds():
     assert (
         10
         < estimate_restart_wait_s(create_builtin_genesis(), RoundConfig(interval_s=3600))
-        < 55 * HANDSHAKE_BYTES / 3600
+        < 57 * DIAL_BYTES / 4730
     )
 
 

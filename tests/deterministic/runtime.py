@@ -11,6 +11,8 @@ _serial_numbers = itertools.count()
 # Measured IP-level bytes: of SYN and RST; of an unanswered ClientHello with its TCP connection; of the rest
 # of a handshake; and of a frame's headers and its ACK.
 _REFUSAL_BYTES, _HELLO_BYTES, _HANDSHAKE_BYTES, _FRAME_BYTES = 114, 850, 2150, 126
+# Of a TCP connection without any data.
+_IDLE_BYTES = 328
 
 
 def _get_serial_hash(instance):
@@ -213,7 +215,7 @@ class Stream:
         self.process = process
         self.identity = identity
         self.peer = None
-        self.is_closed = self.is_accepted = False
+        self.is_closed = self.is_accepted = self.is_idle = False
         self._on_data = self._on_lost = None
         # What arrived before `start_reading`; None marks the peer's close.
         self._unread = deque()
@@ -229,7 +231,15 @@ class Stream:
         self._last_arrival = max(self._last_arrival, sent_at + delay_s + world.draw_delay(0.003))
         receiver.call_at(self._last_arrival, callback, *arguments)
 
+    async def wait_until_readable(self):
+        """The server then answers only after the ClientHello."""
+        self.is_idle = True
+        await asyncio.shield(self._handshake)
+        self._count_bytes(_IDLE_BYTES)
+
     async def complete_handshake(self):
+        if self.peer.is_idle:
+            await asyncio.shield(self._handshake)
         if not self.is_accepted:
             self._count_bytes(_HELLO_BYTES)
         elif not self.peer.is_closed:

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
-from peermoe.transport.limiter import HANDSHAKE_BYTES, Priority
+from peermoe.transport.allowance import DIAL_BYTES, HANDSHAKE_BYTES, RECONNECTION_BYTES
+from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import flood_with_deltas, save_valid_delta
 from tests.deterministic.hourly_network import open_network
@@ -17,10 +18,10 @@ from tests.ledger.builders import create_digest
 
 # An update of 160 kB, like the built-in model's.
 SHARED_LENGTH = 40_000
-# For a restarted node while the others run.
-RESTART_TIMEOUT_S = 60 * HANDSHAKE_BYTES / 3600
-# While no node has tokens, each clinic earns its handshakes, its session and its part of a recovery in turn.
-EMPTY_BUCKETS_TIMEOUT_S = 900
+# The post-quantum key shares of OpenSSL 3.5 lengthen it.
+RESTART_TIMEOUT_S = 60 * DIAL_BYTES / 4730
+# Without any tokens or grants, each clinic first earns a whole reconnection, beside its probes.
+EMPTY_BUCKETS_TIMEOUT_S = 300 * RECONNECTION_BYTES / 16_800
 
 
 def open_hourly_network(clinic_count, shared_length=SHARED_LENGTH):
@@ -67,7 +68,7 @@ def test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests():
         flood_with_deltas(network)
         for index in range(8):
             restart_node(network, find_active(network))
-            wait_for_clinics(network, 10 if index == 0 else EMPTY_BUCKETS_TIMEOUT_S)
+            wait_for_clinics(network, 10 if index < 3 else RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 
 
@@ -147,8 +148,10 @@ def test_repair_for_a_paused_holder_waits_while_the_buckets_are_empty(is_drained
         network.advance_time(1)
         sequence = state.sequence
         network.pause_clinics([holder], 1000)
-        # The clinics' refill ends the depletion after about 100 s, and repair may then start.
-        network.advance_time(90)
+        for _ in range(12):
+            network.advance_time(10)
+            if is_drained:
+                drain_buckets(network)
         assert active.process.run_function(lambda: active.service.limiter.is_depleted) == is_drained
         assert (state.sequence == sequence) == is_drained
         network.run_round()
@@ -178,7 +181,7 @@ def measure_old_disk_loop(network, certificate_age_s, duration_s):
 def test_restart_loop_of_all_nodes_from_old_disks_stays_within_the_allowance(
     certificate_age_s, allowance_bytes
 ):
-    with open_network(0, 3, 8, interval_s=300, clinic_allowance_bytes=allowance_bytes) as network:
+    with open_network(0, 3, interval_s=300, clinic_allowance_bytes=allowance_bytes) as network:
         assert 0 < measure_old_disk_loop(network, certificate_age_s, duration_s=300) < 1
 
 
@@ -189,7 +192,7 @@ def test_clinics_reconnect_once_a_restart_loop_of_the_coordinators_ends():
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             network.advance_time(5)
-        wait_for_clinics(network, 4 * RESTART_TIMEOUT_S)
+        wait_for_clinics(network, RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 
 
@@ -242,8 +245,11 @@ def test_restarted_clinic_waits_for_one_handshake(has_witness, keeps_disk, allow
         node.start_process(images if keeps_disk else {})
         wait_for_clinics(network, timeout_s)
         network.advance_time(2)
-        assert all(len(node.service.ledger.connections) == 5 for node in network.coordinators)
+        assert len(find_active(network).service.ledger.connections) == 5
         assert save_valid_delta(network, node) == "saved"
+        # The repair of its blobs may have taken the spare tokens that the standby's connections need.
+        ledgers = [node.service.ledger for node in network.coordinators]
+        network.run_until(lambda: all(len(ledger.connections) == 5 for ledger in ledgers), 5 * timeout_s)
 
 
 @pytest.mark.parametrize("clinic_count", [3, 7])
@@ -267,7 +273,7 @@ def test_round_after_a_long_downtime_of_all_nodes_includes_every_clinic():
         for index, (node, image) in enumerate(images.items()):
             node.start_process(image, 2.0 * index)
         network.world.run_until(network.world.now + 60)
-        result = network.run_until(lambda: network.find_result(3), timeout_s=600)
+        result = network.run_until(lambda: network.find_result(3), timeout_s=400)
         assert sum(entry.included_count > 0 for entry in result.clinics.values()) == 7
 
 
@@ -298,7 +304,7 @@ def test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes():
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             network.advance_time(uptime_s)
-        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)
+        wait_for_clinics(network, RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 
 
@@ -344,7 +350,7 @@ def test_clinics_reconnect_after_a_slow_restart_loop(uptimes_s):
             for node in network.coordinators:
                 node.start_process(node.stop_process())
             world.run_until(world.now + uptime_s)
-        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S)
+        wait_for_clinics(network, 1.5 * max(uptimes_s) + RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 
 

@@ -7,7 +7,6 @@ from tests.deterministic.floods import flood_with_deltas, save_valid_delta, subm
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
 from tests.deterministic.test_allowance_liveness import (
-    EMPTY_BUCKETS_TIMEOUT_S,
     RESTART_TIMEOUT_S,
     wait_for_clinics,
 )
@@ -30,7 +29,7 @@ def open_network_with_stale_deltas(follows_flood):
         network.advance_time(5)
         active.stop_process()
         active.start_process({})
-        wait_for_clinics(network, EMPTY_BUCKETS_TIMEOUT_S if follows_flood else 60)
+        wait_for_clinics(network, 20)
         for seed in range(STALE_COUNT):
             submit_delta(clinic, 0, stale_base, seed)
         network.advance_time(60)
@@ -51,4 +50,4 @@ def test_history_download_leaves_tokens_for_a_valid_delta_after_stale_ones():
 
 def test_valid_delta_follows_a_flood_a_disk_loss_and_stale_deltas_without_a_new_round():
     with open_network_with_stale_deltas(follows_flood=True) as (network, _, clinic):
-        assert save_valid_delta(network, clinic, EMPTY_BUCKETS_TIMEOUT_S) == "saved"
+        assert save_valid_delta(network, clinic, RESTART_TIMEOUT_S) == "saved"

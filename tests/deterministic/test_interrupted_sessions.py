@@ -78,7 +78,7 @@ def test_clinics_rejoin_a_coordinator_that_is_killed_after_their_hellos(network,
     wait_for_hello(network, holder)
     network.world.run_until(network.world.now + delay_s)
     restart_node(network, active)
-    wait_for_clinics(network, RESTART_TIMEOUT_S)
+    wait_for_clinics(network, 30)
 
 
 def test_loop_of_coordinator_kills_after_each_hello_stays_within_the_allowance(network):

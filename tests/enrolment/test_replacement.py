@@ -9,12 +9,9 @@ from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, Deployment
 
-# With hourly rounds, the allowance of smaller experts takes minutes to pay for a second `join` and start.
-HOURLY_MODEL = (*SMALL_MODEL, "--expert-size", "1MiB")
-
 
 def test_a_replaced_or_revoked_machine_can_keep_its_saved_contributions(tmp_path):
-    with Deployment(tmp_path, "--witnesses", 3, *HOURLY_MODEL, clinic_count=4) as deployment:
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
         shutil.rmtree(tmp_path / "data")
         *_, lost, stolen = deployment.clinic_names
         deployment.start_founders(3)
@@ -65,7 +62,7 @@ def test_a_replaced_or_revoked_machine_can_keep_its_saved_contributions(tmp_path
 
 @pytest.mark.long_fault
 def test_a_name_that_is_revoked_and_invited_again_can_contribute(tmp_path):
-    with Deployment(tmp_path, "--witnesses", 3, *HOURLY_MODEL, clinic_count=4) as deployment:
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
         shutil.rmtree(tmp_path / "data")
         name = deployment.clinic_names[-1]
         deployment.start_founders(3)

@@ -1,9 +1,8 @@
-"""The byte allowance's scenarios, with a minute for each wait that their own tests allow more."""
+"""Work that needs more bytes than a small network has tokens for in a minute."""
 
 import pytest
 
 from tests.deterministic import test_allowance_liveness as liveness
-from tests.deterministic import test_history_download as history
 from tests.deterministic import test_ledger_backlog as backlog
 from tests.deterministic.failover import find_active
 from tests.deterministic.test_promotion_bytes import list_served_releases, promote_release
@@ -17,51 +16,13 @@ pytestmark = [
 ]
 
 
-@pytest.fixture
-def limit_reconnections(monkeypatch):
-    """Return a function that shortens the timeout of every `wait_for_clinics`."""
-    wait_for_clinics = liveness.wait_for_clinics
-
-    def set_limit(limit_s=MAX_WAIT_S):
-        def wait_within_limit(network, timeout_s):
+def test_each_of_eight_restarts_of_the_only_coordinator_takes_under_a_minute():
+    with liveness.open_hourly_network(3) as network:
+        network.coordinators[1].stop_process()
+        for _ in range(8):
+            liveness.restart_node(network, network.coordinators[0])
             with expect_known_bug():
-                wait_for_clinics(network, min(timeout_s, limit_s))
-
-        for module in (liveness, history):
-            monkeypatch.setattr(module, "wait_for_clinics", wait_within_limit)
-
-    return set_limit
-
-
-@pytest.mark.parametrize(
-    ("run_scenario", "arguments", "limit_s"),
-    [
-        (liveness.test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests, (), MAX_WAIT_S),
-        (liveness.test_clinics_reconnect_once_a_restart_loop_of_the_coordinators_ends, (), MAX_WAIT_S),
-        (liveness.test_clinics_reconnect_after_a_restart_loop_with_uneven_uptimes, (), MAX_WAIT_S),
-        (
-            liveness.test_clinics_of_a_small_network_reconnect_after_many_restarts_in_one_round,
-            (5,),
-            MAX_WAIT_S,
-        ),
-        (
-            history.test_valid_delta_follows_a_flood_a_disk_loss_and_stale_deltas_without_a_new_round,
-            (),
-            MAX_WAIT_S,
-        ),
-        *(
-            (
-                liveness.test_clinics_reconnect_after_a_slow_restart_loop,
-                (uptimes_s,),
-                1.5 * max(uptimes_s) + MAX_WAIT_S,
-            )
-            for uptimes_s in [[30], [60], [5, 45, 25]]
-        ),
-    ],
-)
-def test_clinics_reconnect_in_time(limit_reconnections, run_scenario, arguments, limit_s):
-    limit_reconnections(limit_s)
-    run_scenario(*arguments)
+                liveness.wait_for_clinics(network, MAX_WAIT_S)
 
 
 def test_promotion_takes_effect_within_a_minute_with_empty_buckets():

@@ -8,14 +8,15 @@ import msgspec
 import pytest
 
 from peermoe.config import LinkConfig
+from peermoe.transport.allowance import FAST_SHARES, HANDSHAKE_BYTES, Allowance
 from peermoe.transport.connection import BulkData
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.limiter import HANDSHAKE_BYTES, REFILL_SHARE, ROUND_SHARE, ByteLimiter, Priority
+from peermoe.transport.limiter import ByteLimiter, Priority
 from peermoe.transport.meter import ByteMeter
 from tests.transport.nodes import find_free_address, open_network
 
 ALLOWANCE_BYTES, PERIOD_S = 400_000, 2.0
-RATE = REFILL_SHARE * ALLOWANCE_BYTES / PERIOD_S
+RATE = FAST_SHARES.refill * ALLOWANCE_BYTES / PERIOD_S
 
 
 class Recorder:
@@ -37,14 +38,14 @@ async def open_link(directory):
     async with open_network(directory) as network:
         started_at, ends, meter = asyncio.get_running_loop().time(), {}, ByteMeter()
         for role, peer_role in (("clinic", "coordinator"), ("coordinator", "clinic")):
-            limiter = ByteLimiter(ALLOWANCE_BYTES, PERIOD_S, is_clinic=role == "clinic")
+            limiter = ByteLimiter(Allowance(ALLOWANCE_BYTES, PERIOD_S), is_clinic=role == "clinic")
             credentials = network.issue_credentials(role, role)
             endpoint = Endpoint("test", credentials, LinkConfig(), network.tasks, limiter=limiter)
             endpoint.handlers = {peer_role: Recorder()}
             ends[role] = mock.Mock(endpoint=endpoint, limiter=limiter, handler=endpoint.handlers[peer_role])
             network.endpoints.append(endpoint)
         clinic, coordinator = ends.values()
-        coordinator.limiter.set_fleet_size(1, 1, is_small=False)
+        coordinator.limiter.set_fleet_size(1, 1)
         coordinator.endpoint.start_listening(address := find_free_address(), meter)
         clinic.connection = await clinic.endpoint.dial_coordinator(address)
         (coordinator.connection,) = coordinator.endpoint.connections
@@ -82,7 +83,7 @@ async def test_grant_pays_for_a_download_at_once_and_expires_at_the_close(tmp_pa
         clinic.limiter.set_period(1e9)
         coordinator.limiter.open_round()
         assert len(await coordinator.connection.start_call(100_000)) == 100_000
-        check_bytes(ROUND_SHARE * ALLOWANCE_BYTES)
+        check_bytes(FAST_SHARES.round * ALLOWANCE_BYTES)
         coordinator.limiter.close_round()
         await asyncio.sleep(0.1)
         levels = [end.limiter.count_tokens(Priority.CONTROL) for end in (clinic, coordinator)]

@@ -17,7 +17,7 @@ def count_segments(network, name):
         return database.execute("SELECT count(*) FROM segments").fetchone()[0]
 
 
-@register_schedule(interval_s=0, restarts_all=True)
+@register_schedule(interval_s=0)
 def lose_disks_after_compaction(network):
     """History that survives only in the witnesses' segments is served whole, and still yields receipts."""
     author, hosts = network.outbound_names[0], network.witness_host_names

@@ -145,7 +145,7 @@ def pause_witness_majority(network):
     )
 
 
-@register_schedule(restarts_all=True)
+@register_schedule()
 def restart_all_with_wiped_coordinators(network):
     """Coordinators without a ledger postpone early handshakes, yet need the restarted witnesses' copies."""
     network.commit_version(network.outbound_names[0], 17)

@@ -34,8 +34,6 @@ TRACER_AMPLITUDE = 2.0**-7
 # Clients contribute to both experts with trainers, one that can split, and one that does neither.
 LOADED_EXPERTS = (0, 1, 2, 16)
 _MIN_EXAMPLE_COUNT = 20
-# Experts of 2 MB.
-_RESTART_ROW_COUNT = 2048
 
 
 @dataclass(eq=False)
@@ -78,12 +76,8 @@ class Network(LocalCluster):
         is_hourly=False,
         is_flat=False,
         uplinks_mbps=(),
-        restarts_all=False,
     ):
         """With `is_hourly`, rounds open only within `open_rounds`, so most faults hit an idle network."""
-        if is_hourly and restarts_all:
-            # A new process has no tokens. With smaller experts, their refill takes over TIMEOUT_S.
-            row_count = _RESTART_ROW_COUNT
         self.interval_s, self.row_count = interval_s, row_count
         self.expert_shape = (row_count * model.COLUMN_COUNT,) if is_flat else (row_count, model.COLUMN_COUNT)
         self.is_hourly = is_hourly or not self.has_short_rounds

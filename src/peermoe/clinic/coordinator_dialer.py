@@ -1,20 +1,23 @@
 """Keeps connections to the coordinators, for a clinic's session and for a witness."""
 
 import asyncio
+import itertools
 import logging
 import math
 import random
 import re
+from collections import deque
 from collections.abc import Awaitable, Callable
 
 from peermoe.config import Credentials
-from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
+from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Signal
 from peermoe.transport import tls
+from peermoe.transport.allowance import CLIENT_HELLO_BYTES, DIAL_BYTES
 from peermoe.transport.connection import Connection
-from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.limiter import CLIENT_HELLO_BYTES, HANDSHAKE_BYTES, Priority
+from peermoe.transport.endpoint import Endpoint, ShortUptimeError
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
@@ -26,14 +29,33 @@ _MAX_REJECTION_DELAY_S = 300.0
 _OUTAGE_SHARE = 0.1
 # Unanswered handshakes at one address take this share of the limiter's refill in a long outage.
 _HANDSHAKE_SHARE = 0.2
-# Multiples of the time in which a bucket gains one handshake: to gain a witness host's whole reconnection,
-# and the delay of a reconnection while half of the reserve is left.
-_SESSION_RATIO, _LOW_DELAY_RATIO = 4, 0.9
+# A coordinator has left a restart loop once it has run this many times as long as its predecessors.
+_UPTIME_RATIO = 1.5
 # Of the interval at which the active coordinator probes an idle clinic: the silence after which a clinic or a
 # witness probes it, a standby, and either one behind a NAT or proxy that has dropped an idle connection.
 _ACTIVE_PROBE_RATIO, _STANDBY_PROBE_RATIO, _KEEPALIVE_RATIO = 1.25, 5.0, 1 / 3
 # OpenSSL's reasons. Under TLS 1.3 the coordinator's alert arrives as the loss of an open connection.
 _REJECTED_CERTIFICATE_PATTERN = re.compile("CERTIFICATE_VERIFY_FAILED|_ALERT_")
+
+
+class _RestartLoop:
+    """Keeps the last tokens for the coordinator process that outlives a restart loop."""
+
+    def __init__(self, limiter: ByteLimiter) -> None:
+        self._limiter = limiter
+        # For each of the last connections, while they are too short to repay their tokens.
+        self._min_uptimes_s: deque[float] = deque(maxlen=3)
+
+    def add_connection(self, idle_s: float, lifetime_s: float) -> None:
+        """The connection was open for `idle_s` before its handshake, and for `lifetime_s` after it."""
+        self._min_uptimes_s.append(idle_s + _UPTIME_RATIO * lifetime_s)
+        if idle_s + lifetime_s > self._limiter.reconnection_s:
+            self._min_uptimes_s.clear()
+
+    def get_min_uptime_s(self, epoch_grant_count: int) -> float:
+        if len(self._min_uptimes_s) < 2 or self._limiter.covers_reconnections(2.5, epoch_grant_count):
+            return 0.0
+        return min(max(self._min_uptimes_s), self._limiter.reconnection_s)
 
 
 class CoordinatorDialer:
@@ -43,12 +65,15 @@ class CoordinatorDialer:
         # These two are from the last Welcome. In a large fleet, a reconnection before `min_timeout_s` would
         # only add to the coordinator's backlog.
         self.clinic_count, self.min_timeout_s = 1, 0.0
-        wait_s = HANDSHAKE_BYTES / self.limiter.refill_rate
+        wait_s = DIAL_BYTES / self.limiter.refill_rate
         self.last_error = (
             f"not connected yet; the byte allowance delays a new process by up to {wait_s:.0f} s"
         )
         self.is_revoked = False
         self.session_address: str | None = None
+        # How many more epochs the ledger would give a grant.
+        self.epoch_grant_count = self.limiter.allowance.shares.epoch_grant_count
+        self.standby_addresses: set[str] = set()
         # address -> the refusal, until a coordinator there has this node's protocol version
         self.version_mismatches: dict[str, str] = {}
         # Connections that fell silent although the coordinator accepted a new one at once.
@@ -56,6 +81,7 @@ class CoordinatorDialer:
         self.changed = Signal()
         self._endpoint = endpoint
         self._address_indices: dict[str, int] = {}
+        self._reachable_addresses: set[str] = set()
         self._loop = asyncio.get_running_loop()
         self._outage_started_at = self._loop.time()
 
@@ -77,19 +103,33 @@ class CoordinatorDialer:
     ) -> None:
         """Dial `address` for as long as the process runs. `serve` returns once its connection has closed."""
         closed_at, rejection_count, logged_message, has_expired = self._loop.time(), 0, "", False
+        loop = _RestartLoop(self.limiter)
+        # All clinics spend their first tokens on the same coordinator, and on its ledger first.
+        rank = 2 * self._address_indices.setdefault(address, len(self._address_indices)) + (not credentials)
         while True:
-            await self._wait_for_spare_tokens(address)
+            await self._wait_for_tokens(address, rank)
             dialled_at, connected = self._loop.time(), asyncio.Event()
-            result = await self._dial_coordinator(address, credentials, connected.set)
+            min_uptime_s = loop.get_min_uptime_s(self.epoch_grant_count)
+            result = await self._dial_coordinator(address, credentials, connected.set, rank, min_uptime_s)
             # A slow failure may mean that the coordinator is overloaded.
-            min_delay_s = max(min(self._loop.time() - dialled_at, OPERATION_TIMEOUT_S) / 5, _MIN_REDIAL_S)
+            min_delay_s = max(
+                min(self._loop.time() - dialled_at - min_uptime_s, OPERATION_TIMEOUT_S) / 5, _MIN_REDIAL_S
+            )
             if isinstance(result, Exception):
-                error, has_expired, lifetime_s = result, False, math.inf
+                error, has_expired = result, False
+                if not isinstance(error, ShortUptimeError):
+                    self._reachable_addresses.discard(address)
             else:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
-                connected_at = self._loop.time()
+                connected_at, was_spare = self._loop.time(), self._is_spare(address)
+                self._reachable_addresses.add(address)
+                if not self.session_address:
+                    # A coordinator may take a grant, and crash before it says so.
+                    self.epoch_grant_count = max(self.epoch_grant_count - 1, 0)
                 await serve(result)
-                lifetime_s = self._loop.time() - connected_at
+                self.standby_addresses.discard(address)
+                if not was_spare:
+                    loop.add_connection(min_uptime_s, self._loop.time() - connected_at)
                 error, has_expired, closed_at = (
                     result.close_reason,
                     result.lease.has_expired,
@@ -109,10 +149,12 @@ class CoordinatorDialer:
                 delay_s = min(2.0 ** min(rejection_count - 1, 10), _MAX_REJECTION_DELAY_S)
                 await asyncio.sleep(random.uniform(0.5, 1.5) * delay_s)
             else:
-                is_standby = self.session_address not in (None, address)
+                if isinstance(error, ShortUptimeError):
+                    # Such an attempt costs as much as a probe.
+                    min_delay_s = max(
+                        dialled_at + self.limiter.idle_probe_s - self._loop.time(), _MIN_REDIAL_S
+                    )
                 await self._wait_to_redial(closed_at, min_delay_s, connected.is_set() and error is result)
-                if not is_standby:
-                    await self._outlast_restart_loop(lifetime_s)
 
     async def wait_for_disconnect(
         self,
@@ -132,31 +174,39 @@ class CoordinatorDialer:
             connection.watch_liveness(min(idle_s, get_max_interval()), close_after_s, on_change)
             await self.changed.wait_for_change()
 
-    async def _outlast_restart_loop(self, lifetime_s: float) -> None:
-        """After a short connection, keep the bucket's reserve for a coordinator that stays up."""
-        limiter, started_at = self.limiter, self._loop.time()
-        handshake_s = HANDSHAKE_BYTES / limiter.refill_rate
-        while lifetime_s < _SESSION_RATIO * handshake_s and limiter.count_tokens(Priority.REFILL) < 0:
-            delay_s = handshake_s * (_LOW_DELAY_RATIO if limiter.count_spare_tokens() > 0 else _SESSION_RATIO)
-            if (remaining_s := started_at + delay_s - self._loop.time()) <= 0:
-                return
-            await asyncio.sleep(min(remaining_s, POLL_S) + TICK_S)
+    def _is_spare(self, address: str) -> bool:
+        """Whether another coordinator is active, or is reachable and precedes this one as a candidate."""
+        if self.session_address:
+            return address != self.session_address
+        earlier = itertools.takewhile(address.__ne__, self._address_indices)
+        return not self._reachable_addresses.difference(self.standby_addresses).isdisjoint(earlier)
 
-    async def _wait_for_spare_tokens(self, address: str) -> None:
-        """A standby that restarts in a loop must leave the tokens that a takeover needs."""
-        while self.session_address not in (None, address) and self.limiter.is_low:
-            await self.changed.wait_for_change(_MIN_REDIAL_S)
+    async def _wait_for_tokens(self, address: str, rank: int) -> None:
+        """A standby's connections get only what a session or a takeover leaves."""
+        while True:
+            if self.limiter.is_refill_slow:
+                await self.changed.wait_until(
+                    lambda: self.session_address or not self._is_spare(address), STALL_S
+                )
+            while self._is_spare(address) and self.limiter.is_low:
+                await self.changed.wait_for_change(_MIN_REDIAL_S)
+            await self.limiter.wait_for_tokens(DIAL_BYTES, rank)
+            if not (self._is_spare(address) and self.limiter.is_low):
+                return
 
     async def _dial_coordinator(
-        self, address: str, credentials: Credentials | None, on_connect: Callable[[], None]
+        self,
+        address: str,
+        credentials: Credentials | None,
+        on_connect: Callable[[], None],
+        rank: int,
+        min_uptime_s: float,
     ) -> Connection | Exception:
         """Return the reason if `address` is not an accepting coordinator."""
         timeout_s = max(OPERATION_TIMEOUT_S, self.min_timeout_s)
-        # All clinics spend their first tokens on the same coordinator, and on its ledger first.
-        rank = 2 * self._address_indices.setdefault(address, len(self._address_indices)) + (not credentials)
         try:
             connection = await self._endpoint.dial_coordinator(
-                address, credentials, timeout_s, on_connect, rank
+                address, credentials, timeout_s, on_connect, rank, min_uptime_s
             )
         except (OSError, OverflowError, UnicodeError, RefusalError) as error:
             if isinstance(error, RefusalError) and error.code == "protocol_version_mismatch":

@@ -30,9 +30,11 @@ from peermoe.protocol.control import (
     RoundOpen,
     Welcome,
 )
+from peermoe.protocol.short_hello import abbreviate_hello
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
+from peermoe.transport.allowance import HANDSHAKE_BYTES
 from peermoe.transport.connection import Connection
-from peermoe.transport.limiter import HANDSHAKE_BYTES, Priority
+from peermoe.transport.limiter import Priority
 from peermoe.transport.liveness import TICK_S
 
 logger = logging.getLogger(__name__)
@@ -63,12 +65,15 @@ class CoordinatorLink:
         self._addresses = addresses
         self._loop = asyncio.get_running_loop()
         self._create_hello: Callable[[], Hello]
+        self._hello_digests: list[str] = []
         self._connected_addresses: dict[Connection, str] = {}
         self._active_epochs: dict[Connection, int] = {}
         # Messages that no round awaits, until the limiter has spare tokens. A newer one replaces its key's.
         self._optional_messages: dict[Hashable, ClinicMessage] = {}
         # Those sent since their client's last request. Their repeats leave the bucket's reserve to new ones.
         self._declared: set[Hashable] = set()
+        # The next `Declare` of it needs no spare tokens.
+        self._forced_declaration: Declaration | None = None
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
         self._started_at, self._disconnected_at = self._loop.time(), math.inf
@@ -106,7 +111,14 @@ class CoordinatorLink:
             return messages
         if isinstance(message, link.Active) and connection in self._connected_addresses:
             self._active_epochs[connection] = message.epoch
+            self.dialer.epoch_grant_count = message.grant_count
             self._choose_session()
+        elif isinstance(message, link.Standby) and connection in self._connected_addresses:
+            self.dialer.standby_addresses.add(self._connected_addresses[connection])
+            self.changed.notify_waiters()
+        elif isinstance(message, link.RequestDigests) and connection is self.connection:
+            digests = [self._hello_digests[index] for index in message.indices]
+            connection.send_notification(link.Digests(link.compress_frame(digests)))
         elif isinstance(message, link.ApiTokens) and connection is self.connection:
             self.add_api_tokens(message.token_set)
         return []
@@ -152,6 +164,9 @@ class CoordinatorLink:
         waiting_count = len(self._optional_messages.keys() - self._declared)
         missing_bytes = waiting_count * _DECLARATION_BYTES - limiter.count_spare_tokens()
         if missing_bytes > STALL_S * limiter.refill_rate:
+            if self._take_delta_turn():
+                self._forced_declaration = declaration
+                return
             wait_s = missing_bytes / limiter.refill_rate
             message = f"the coordinator's byte allowance is used up; retry in {wait_s:.0f} s"
             raise RefusalError("coordinator_unreachable", message)
@@ -173,15 +188,22 @@ class CoordinatorLink:
         self._optional_messages.pop(declaration, None)
         self._declared.discard(declaration)
 
+    def _take_delta_turn(self) -> bool:
+        return self.dialer.limiter.take_turn("delta", _DECLARATION_BYTES, share=0.6)
+
     def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:
         if isinstance(message, Declare):
             if not message.needs_holders:
+                return True
+            if message.declaration == self._forced_declaration:
+                self._forced_declaration = None
                 return True
             is_repeat = message.declaration in self._declared and not message.needs_record
             if is_repeat and self.dialer.limiter.count_tokens(Priority.REFILL) <= 0:
                 return False
             if not connection.pay_peer(_DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)):
                 return False
+            self._take_delta_turn()
             if len(self._declared) == _MAX_DECLARED_COUNT:
                 self._declared.clear()
             self._declared.add(message.declaration)
@@ -247,7 +269,8 @@ class CoordinatorLink:
         self._declared.clear()
         self.changed.notify_waiters()
         if chosen:
-            chosen.send_notification(link.CompressedFrame(link.compress_frame([self._create_hello()])))
+            hello, self._hello_digests = abbreviate_hello(self._create_hello())
+            chosen.send_notification(link.OpenSession(link.compress_frame(hello)))
 
     def _flush_messages(self) -> None:
         self._flush_due_at = math.inf

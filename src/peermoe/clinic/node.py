@@ -45,7 +45,7 @@ from peermoe.ledger.witness import WitnessRequest
 from peermoe.masking.primitives import KEY_BYTES, KeyPair
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
-from peermoe.protocol.byte_limits import compute_clinic_allowance, estimate_period_s
+from peermoe.protocol.byte_limits import create_allowance, estimate_period_s
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
@@ -98,8 +98,7 @@ class ClinicNode:
             config.source_host,
             streams=environment.network,
             limiter=ByteLimiter(
-                compute_clinic_allowance(genesis),
-                period.period_s,
+                create_allowance(genesis, period.period_s),
                 is_clinic=True,
                 certificate_age_s=abs(environment.get_wall_time() - enrolled_at),
             ),

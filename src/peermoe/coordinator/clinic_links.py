@@ -1,11 +1,11 @@
 """The connection handler for the clinic role: it announces epochs, and passes sessions on."""
 
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from typing import Any
 
 import msgspec
 
-from peermoe.coordinator.loss_gate import LossGate
+from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
@@ -17,17 +17,17 @@ _LINK_DECODER = msgspec.msgpack.Decoder(link.ClinicLinkMessage)
 class ClinicLinks:
     max_frame_bytes = 8 << 20
 
-    def __init__(self, describe_wait: Callable[[], str], loss_gate: LossGate) -> None:
-        self._describe_wait = describe_wait
-        self._loss_gate = loss_gate
+    def __init__(self, ledger: LedgerDriver) -> None:
+        self._ledger = ledger
         self._connections: dict[Connection, None] = {}
         self._sessions: Sessions | None = None
         self._epoch = 0
 
     def start_epoch(self, epoch: int, sessions: Sessions) -> None:
         self._epoch, self._sessions = epoch, sessions
+        grant_count = self._ledger.count_free_grants()
         for connection in self._connections:
-            connection.send_notification(link.Active(epoch))
+            connection.send_notification(link.Active(epoch, grant_count))
 
     def end_epoch(self) -> None:
         self._sessions = None
@@ -45,14 +45,24 @@ class ClinicLinks:
                 self._get_sessions().handle_notification(
                     connection, link.decompress_frame(frame, self.max_frame_bytes)
                 )
+            case link.OpenSession(frame):
+                self._get_sessions().handle_hello(
+                    connection, link.decompress_frame(frame, self.max_frame_bytes)
+                )
+            case link.Digests(frame):
+                self._get_sessions().handle_digests(
+                    connection, link.decompress_frame(frame, self.max_frame_bytes)
+                )
             case link.Connected(evidence) if connection not in self._connections:
-                self._loss_gate.add_evidence(connection, evidence)
+                self._ledger.loss_gate.add_evidence(connection, evidence)
                 self._connections[connection] = None
                 connection.closed.add_done_callback(lambda _: self._connections.pop(connection))
                 if self._sessions:
-                    connection.send_notification(link.Active(self._epoch))
+                    connection.send_notification(link.Active(self._epoch, self._ledger.count_free_grants()))
+                elif self._ledger.find_leader():
+                    connection.send_notification(link.Standby())
 
     def _get_sessions(self) -> Sessions:
         if self._sessions is None:
-            raise RefusalError("catching_up", self._describe_wait())
+            raise RefusalError("catching_up", self._ledger.describe_wait())
         return self._sessions

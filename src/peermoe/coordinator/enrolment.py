@@ -32,11 +32,11 @@ from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
+from peermoe.transport.allowance import HANDSHAKE_BYTES
 from peermoe.transport.command_limit import Source
 from peermoe.transport.connection import PROTOCOL_VERSION
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import connect_socket
-from peermoe.transport.limiter import HANDSHAKE_BYTES
 from peermoe.transport.protocol_adapter import serve_protocol
 from peermoe.transport.stream import TlsStream
 

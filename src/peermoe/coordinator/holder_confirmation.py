@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Collection, Mapping
 
 from peermoe.coordinator.core.views import CoreView
@@ -14,8 +13,6 @@ from peermoe.transport.liveness import FailureDetector
 
 # One request and its response, with TLS and TCP/IP headers.
 _CONFIRMATION_BYTES = 360
-# Of the holders' refill: what confirmations may use without spare tokens.
-_GUARANTEED_SHARE = 0.1
 
 
 class HolderConfirmation:
@@ -30,16 +27,6 @@ class HolderConfirmation:
         self._limiter = limiter
         self._sessions = sessions
         self._detector = detector
-        self._guaranteed_at = -math.inf
-
-    def take_guaranteed_turn(self) -> bool:
-        """Return whether this read may wait for tokens. Otherwise other traffic could starve every read."""
-        now = asyncio.get_running_loop().time()
-        interval_s = _CONFIRMATION_BYTES / (_GUARANTEED_SHARE * self._limiter.refill_rate)
-        if now < self._guaranteed_at + interval_s or self._view.list_under_replicated():
-            return False
-        self._guaranteed_at = now
-        return True
 
     async def list_under_replicated(self, *, is_optional: bool = True) -> list[str]:
         """Empty only if every live holder answers, in the session that reported its blobs, a request

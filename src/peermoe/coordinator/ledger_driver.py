@@ -103,6 +103,7 @@ class LedgerDriver:
         tasks: TaskOwner,
         get_time: Callable[[], float] = time.monotonic,
         min_tail_bytes: int = MIN_TAIL_BYTES,
+        get_wall_time: Callable[[], float] = time.time,
     ) -> None:
         # Raises RefusalError for a witness's name and key that neither a state nor a stored `join` has.
         self.check_claimed_key: Callable[[LedgerState, str, str], None] = lambda state, name, key: (
@@ -114,7 +115,7 @@ class LedgerDriver:
         self.on_epoch_start: Callable[[], None] = lambda: None
         self.mirror = HistoryMirror()
         self.work_stall = WorkStall()
-        self._get_time = get_time
+        self._get_time, self._get_wall_time = get_time, get_wall_time
         self._min_tail_bytes = min_tail_bytes
         # Batches of the log that are not yet known to be committed, with the arguments for the archive.
         self._unarchived: list[tuple[Batch, NumberedRecords, bool]] = []
@@ -151,6 +152,8 @@ class LedgerDriver:
         self._is_starting = True
         # The witnesses whose next call waits for tokens.
         self._waiting_count = 0
+        # The last epoch for which this process has taken a grant.
+        self._granted_epoch = 0
 
     @property
     def membership(self) -> Membership:
@@ -414,7 +417,15 @@ class LedgerDriver:
             self._set_machine(Replication(state.membership, recovery.epoch, recovery.nonce, recovery.adopted))
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
-            records = [EpochStarted(epoch=recovery.epoch, protocol_version=PROTOCOL_VERSION), *loss_records]
+            # The adopted log may allow the grant that this coordinator's older copy has denied.
+            self._take_grant(recovery.epoch)
+            start = EpochStarted(
+                epoch=recovery.epoch,
+                protocol_version=PROTOCOL_VERSION,
+                started_at=self._get_wall_time(),
+                has_grant=self._granted_epoch == recovery.epoch,
+            )
+            records = [start, *loss_records]
             for record in records:
                 state.apply_record(record)
             with contextlib.suppress(FencedError):
@@ -423,6 +434,22 @@ class LedgerDriver:
                 self._is_starting, self._adopted_log = False, None
                 asyncio.get_running_loop().call_soon(self.on_epoch_start)
                 return state
+
+    def count_free_grants(self) -> int:
+        """Return how many of the epochs after the known state's may get a grant of tokens."""
+        if (limiter := self._endpoint.link.limiter) is None:
+            return 0
+        count = self.get_known_state().epoch_grants.count_recent(self._get_wall_time(), limiter.period_s)
+        return max(limiter.allowance.shares.epoch_grant_count - count, 0)
+
+    def _take_grant(self, epoch: int) -> None:
+        """Call once a quorum has promised `epoch`, so that no other process can take the same grant."""
+        limiter, state = self._endpoint.link.limiter, self.get_known_state()
+        is_free = max(state.epoch, self._granted_epoch) < epoch <= state.epoch + self.count_free_grants()
+        # An open round has lost the rest of its own grant.
+        if limiter and is_free and (limiter.has_low_clinic or state.is_round_open):
+            self._granted_epoch = epoch
+            limiter.open_epoch()
 
     async def _wait_for_newer_log(self, timeout_s: float) -> None:
         """Another coordinator may also have extended the log since it was read, so this has a timeout."""
@@ -659,7 +686,7 @@ class LedgerDriver:
             if machine is None or request is None:
                 await self.changed.wait_for_change()
                 continue
-            if await self._wait_for_tokens():
+            if isinstance(machine, Replication) and await self._wait_for_tokens():
                 continue
             if isinstance(request, Append) and failing_since:
                 # One batch tests whether a witness can write again.
@@ -695,4 +722,6 @@ class LedgerDriver:
             is_voting = reply.is_voter and reply.promised_epoch > 0
             (self._voting_connections.add if is_voting else self._voting_connections.discard)(connection)
             machine.handle_reply(name, request, reply)
+            if isinstance(machine, Recovery) and machine.is_promised:
+                self._take_grant(machine.epoch)
             self.changed.notify_waiters()

@@ -29,7 +29,7 @@ class ReadConfirmation:
         self._check_active = check_active
         self._ledger = ledger
         self._limiter = limiter
-        self._polled_at = self._forced_at = -math.inf
+        self._polled_at = -math.inf
 
     def poll_witnesses(self) -> None:
         """Send each witness a request, so that a frozen one shows between rounds too. Rate-limited."""
@@ -40,13 +40,6 @@ class ReadConfirmation:
             replication.start_poll()
             replication.require_poll()
             self._ledger.changed.notify_waiters()
-
-    def take_forced_turn(self) -> bool:
-        """Return whether a poller's read may wait for tokens, so that other traffic cannot starve all."""
-        now = asyncio.get_running_loop().time()
-        if is_due := now >= self._forced_at + self._limiter.idle_probe_s:
-            self._forced_at = now
-        return is_due
 
     @contextlib.asynccontextmanager
     async def confirm_reads(self, *, is_optional: bool = False) -> AsyncIterator[None]:

@@ -38,14 +38,14 @@ from peermoe.ledger.records import (
 )
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
-from peermoe.protocol.byte_limits import compute_clinic_allowance, count_lease_probes, estimate_period_s
+from peermoe.protocol.byte_limits import count_lease_probes, create_allowance, estimate_period_s
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.limiter import HANDSHAKE_BYTES, ByteLimiter
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import ByteMeter
 
@@ -61,6 +61,8 @@ _RESULT_COUNT = 64
 _METER_PERIOD_S_PER_CONNECTION = 0.001
 # The genesis record and the first `EpochStarted`.
 _FIRST_EPOCH_SEQUENCE = 2
+# The confirmation of a read at each witness, and also at each holder.
+_LEDGER_READ_BYTES, _STATUS_READ_BYTES = 400, 760
 UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witnesses; ask again later"
 
 
@@ -84,8 +86,8 @@ class CoordinatorService:
         listen_host = split_address(config.listen_address)[0]
         source_host = None if listen_host in ("0.0.0.0", "::") else listen_host
         period_s = estimate_period_s(genesis, config.rounds.interval_s, config.rounds.deadline_s)
-        self.limiter = ByteLimiter(compute_clinic_allowance(genesis), period_s, is_clinic=False)
-        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1, is_small=True)
+        self.limiter = ByteLimiter(create_allowance(genesis, period_s), is_clinic=False)
+        self.limiter.set_fleet_size(config.rounds.minimum_clinics, 1)
         self.endpoint = Endpoint(
             genesis.network,
             config.credentials,
@@ -99,20 +101,24 @@ class CoordinatorService:
             raise InputError(f"{config.credentials.certificate_file} is not a coordinator's certificate")
         self.archive = Archive(config.state_directory, create_genesis_batch(self.genesis), tasks, environment)
         self.ledger = LedgerDriver(
-            self.genesis, self.archive, self.endpoint, tasks, environment.get_precise_time, min_tail_bytes
+            self.genesis,
+            self.archive,
+            self.endpoint,
+            tasks,
+            environment.get_precise_time,
+            min_tail_bytes,
+            environment.get_wall_time,
         )
         self.results: deque[RoundResult] = deque(maxlen=_RESULT_COUNT)
         # As of the last commit.
         self.progress = Progress()
         self.commit_started_at: float | None = None
         self._loop = asyncio.get_running_loop()
-        # Until then, or until its first grant, this process may be one of a restart loop.
-        self._new_until = self._loop.time() + 2 * HANDSHAKE_BYTES / self.limiter.refill_rate
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
         self.meter = ByteMeter()
         self.endpoint.start_listening(config.listen_address, self.meter)
-        self._clinic_links = ClinicLinks(self.ledger.describe_wait, self.ledger.loss_gate)
+        self._clinic_links = ClinicLinks(self.ledger)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
@@ -122,7 +128,6 @@ class CoordinatorService:
         self._copier = HistoryCopier(self.ledger, self.archive, self.limiter)
         confirmation = ReadConfirmation(self.ledger, self.limiter, self.get_core)
         self.confirm_reads, self.poll_witnesses = confirmation.confirm_reads, confirmation.poll_witnesses
-        self._take_forced_turn = confirmation.take_forced_turn
         self.standby_feed = StandbyFeed(self.ledger, self._copier, self.limiter)
         self.endpoint.handlers = {
             tls.CLINIC_ROLE: self._clinic_links,
@@ -158,7 +163,7 @@ class CoordinatorService:
             await asyncio.sleep(STALL_S)
             if records := await self.archive.read_records(after_sequence, max_bytes):
                 return records
-            is_optional = not self._take_forced_turn()
+            is_optional = not self.limiter.take_turn("ledger", _LEDGER_READ_BYTES)
         async with self.confirm_reads(is_optional=is_optional):
             return []
 
@@ -168,7 +173,8 @@ class CoordinatorService:
 
     async def list_under_replicated(self) -> list[str]:
         """Raises RefusalError if this coordinator may have been replaced."""
-        is_optional = not (self._epoch and self._epoch[1].confirmation.take_guaranteed_turn())
+        is_replicated = not self.get_core().view.list_under_replicated()
+        is_optional = not (is_replicated and self.limiter.take_turn("status", _STATUS_READ_BYTES))
         try:
             async with self.confirm_reads(is_optional=is_optional):
                 subjects = await self._list_under_replicated_blobs(is_optional)
@@ -233,7 +239,6 @@ class CoordinatorService:
             self._reported_cpu_s = time.process_time()
             self._update_limiter()
             if state.sequence == _FIRST_EPOCH_SEQUENCE:
-                self._update_limiter(has_grant=True)
                 self.limiter.open_first_epoch()
             sessions = Sessions(
                 core,
@@ -298,13 +303,16 @@ class CoordinatorService:
 
     async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
         superseded_at, view, allows_repair = None, core.view, True
+        reconnected_at = self._loop.time() + 2 * self.limiter.reconnection_s
         while await core.has_input.wait():
             core.has_input.clear()
             started_at = self._loop.time()
             offset = self._environment.get_wall_time() - started_at
             if abs(offset - view.wall_clock_offset) > POLL_S:
                 core.send_event(events.ClockStepped(offset))
-            if allows_repair == self.limiter.is_depleted:
+            # A holder that is absent early in an epoch may only lack the tokens for its session.
+            is_reconnecting = started_at < reconnected_at and self.limiter.has_low_clinic
+            if allows_repair == (self.limiter.is_depleted or is_reconnecting):
                 core.send_event(events.TokenLevelChanged(allows_repair := not allows_repair))
             for effect in core.send_event(events.Flush()):
                 if isinstance(effect, events.Commit):
@@ -328,7 +336,7 @@ class CoordinatorService:
             if result:
                 self.limiter.close_round()
             if RoundOpened in map(type, output.records):
-                self._update_limiter(has_grant=True)
+                self._update_limiter()
                 self.limiter.open_round()
             for connection, messages in deliveries:
                 sessions.deliver_messages(connection, messages)
@@ -400,17 +408,13 @@ class CoordinatorService:
                 max(2 * TICK_S, _METER_PERIOD_S_PER_CONNECTION * len(self.endpoint.connections))
             )
 
-    def _update_limiter(self, has_grant: bool = False) -> None:
-        self._new_until *= not has_grant
+    def _update_limiter(self) -> None:
         clinic_count = self.config.rounds.minimum_clinics
         with contextlib.suppress(RefusalError):
             clinic_count = max(len(self.ledger.get_known_state().joined_sequences), clinic_count)
-        is_new = self._loop.time() < self._new_until
-        self.limiter.set_fleet_size(
-            clinic_count, 1 + self.ledger.standby_count, is_new or not self.ledger.is_leading
-        )
+        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count)
         if self._epoch:
-            self.limiter.period_s = self._epoch[0].view.period_s
+            self.limiter.set_period(self._epoch[0].view.period_s)
 
 
 def _compute_flush_pause(view: CoreView, is_depleted: bool) -> float:

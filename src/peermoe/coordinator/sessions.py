@@ -10,6 +10,7 @@ import msgspec
 
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch
+from peermoe.blobs.store import Digest
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
@@ -20,6 +21,7 @@ from peermoe.ledger.promotions import Promotion
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol import control, link
 from peermoe.protocol.byte_limits import compute_urgent_probes, get_max_shared_update_bytes
+from peermoe.protocol.short_hello import HelloExpansion, ShortHello
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint
@@ -65,6 +67,7 @@ class Sessions:
         self._detector = endpoint.detector
         self._wait_for_commit = wait_for_commit
         self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
+        self._expansions: dict[Connection, HelloExpansion] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
         self._exchange = BlobExchange(
@@ -110,12 +113,19 @@ class Sessions:
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         name, messages = connection.identity.name, _MESSAGES_DECODER.decode(body)
-        if messages and isinstance(hello := messages[0], control.Hello):
-            self._open_session(connection, hello)
-            del messages[0]
         if self.connections.get(name) is not connection:
             raise RefusalError("bad_request", "the first message must be Hello")
         self._core.send_event(events.MessagesReceived(name, messages))
+
+    def handle_hello(self, connection: Connection, body: bytes) -> None:
+        short = msgspec.msgpack.decode(body, type=ShortHello)
+        self._expand_hello(connection, HelloExpansion(short, self._core.view.list_version_digests))
+
+    def handle_digests(self, connection: Connection, body: bytes) -> None:
+        if (expansion := self._expansions.pop(connection, None)) is None:
+            raise RefusalError("bad_request", "no digests were requested")
+        expansion.add_digests(msgspec.msgpack.decode(body, type=list[Digest]))
+        self._expand_hello(connection, expansion)
 
     def address_messages(self, messages: Mapping[str, list[control.CoordinatorMessage]]) -> list[Delivery]:
         """Bind messages to the current sessions, so that none reaches a later process of the same clinic."""
@@ -183,6 +193,14 @@ class Sessions:
     async def _answer_after_commit(self, answer: msgspec.Struct) -> msgspec.Struct:
         await self._wait_for_commit()
         return answer
+
+    def _expand_hello(self, connection: Connection, expansion: HelloExpansion) -> None:
+        if indices := expansion.list_missing_indices():
+            self._expansions[connection] = expansion
+            connection.closed.add_done_callback(lambda _: self._expansions.pop(connection, None))
+            connection.send_notification(link.RequestDigests(indices))
+        else:
+            self._open_session(connection, expansion.create_hello())
 
     def _open_session(self, connection: Connection, hello: control.Hello) -> None:
         name = connection.identity.name

@@ -36,7 +36,7 @@ AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 
 _LOAD_ATTEMPTS = 3
 # An aggregation of more than the fewest updates uses at most this share of the round's grant.
-_MAX_SAMPLE_SHARE = 0.7
+_MAX_SAMPLE_SHARE = 0.76
 
 
 class _MaskedUpdate(NamedTuple):

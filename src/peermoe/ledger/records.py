@@ -98,6 +98,9 @@ class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
     epoch: int
     # The coordinator's wire protocol. Release 0.1.0 did not record it.
     protocol_version: int | None = None
+    # The Unix time, and whether the byte limiter has paid for the reconnections. Both are new in 0.3.0.
+    started_at: float | None = None
+    has_grant: bool = False
 
 
 class RecordsLost(_Record, frozen=True, kw_only=True, tag="records_lost"):

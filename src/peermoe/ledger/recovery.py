@@ -67,6 +67,11 @@ class Recovery:
     def is_collecting_promises(self) -> bool:
         return self.epoch > 0 and self._source is None
 
+    @property
+    def is_promised(self) -> bool:
+        """Whether a quorum has promised `epoch`, which no other candidate can then acquire."""
+        return self._poll > 0
+
     def get_request(self, witness: str) -> WitnessRequest | None:
         if self.adopted is not None:
             return None

@@ -15,6 +15,7 @@ from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.blobs import BlobTable, Remainder
 from peermoe.ledger.deltas import DeltaIndex
 from peermoe.ledger.domains import DomainIndex
+from peermoe.ledger.epoch_grants import EpochGrants
 from peermoe.ledger.example_counts import ExampleCountIndex
 from peermoe.ledger.invitations import InvitationIndex
 from peermoe.ledger.legacy import LegacyIndex, replay_merge, replay_remainder
@@ -96,6 +97,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
     genesis: records.NetworkCreated
     sequence: int = 1
     epoch: int = 0
+    epoch_grants: EpochGrants = msgspec.field(default_factory=EpochGrants)
     round: records.RoundOpened | None = None
     is_round_open: bool = False
     run_round_count: int = 0
@@ -444,6 +446,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self.is_round_open = False
             case records.EpochStarted():
                 _check_rule(record.epoch > self.epoch, f"the epoch is not above {self.epoch}", record)
+                self.epoch_grants.add_epoch(record, self.epoch)
                 self.epoch = record.epoch
                 if record.protocol_version and not self.legacy.is_upgraded:
                     self._record_upgrade()

@@ -6,23 +6,26 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.aggregation import MIN_TERM_COUNT
 from peermoe.model.layout import Layout, ModelLayout
-from peermoe.transport.limiter import (
-    HANDSHAKE_BYTES,
+from peermoe.transport.allowance import (
+    DIAL_BYTES,
+    MEDIUM_SHARES,
     PROBE_BYTES,
-    ROUND_SHARE,
-    compute_idle_probe_s,
-    compute_refill_rate,
+    TIGHT_SHARES,
+    WIDE_SHARES,
+    Allowance,
 )
 
 # Typical IP-level bytes in a round, ledger replication included; see journal/byte-limiter.md.
 _CLINIC_BYTES, _CONTRIBUTION_BYTES, _MERGE_BYTES, _HEAD_BYTES = 8_000, 1_200, 1_500, 150
 # A masked contribution's sketches, key holders and seal; see journal/sealed-batches.md.
 _MASKING_BYTES = 600
+# What a clinic's part of a round's grant leaves for these and for a snapshot of the ledger.
+_MAX_CONTROL_BYTES = 250_000
 
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
-# Of a round's grant: the probes of one deadline at the urgent rate, and one witness's probes of the lease.
-_URGENT_PROBE_SHARE, _LEASE_PROBE_SHARE = 0.15, 0.05
+# Of the allowance: the probes of one deadline at the urgent rate, and one witness's probes of the lease.
+_URGENT_PROBE_SHARE, _LEASE_PROBE_SHARE = 0.078, 0.026
 
 # One clinic's declared uplink must not stretch every deadline, and with it the probes, without limit.
 _MAX_UPLOAD_S = 1800.0
@@ -52,22 +55,34 @@ def estimate_period_s(genesis: NetworkCreated, interval_s: float, deadline_s: fl
     return max(interval_s, deadline_s or compute_deadline(genesis, RoundConfig(), slowest_uplink_mbps=10.0))
 
 
+def create_allowance(genesis: NetworkCreated, period_s: float) -> Allowance:
+    """The shares depend only on the genesis, because all nodes must agree on them."""
+    clinic_bytes = compute_clinic_allowance(genesis)
+    # Three clinics each pay for an update of the shared parts, and for a third of the sum's fixed cost.
+    round_bytes = 3 * ModelLayout(genesis.model).shared.file_size + _MAX_CONTROL_BYTES
+    if round_bytes <= WIDE_SHARES.round * clinic_bytes:
+        return Allowance(clinic_bytes, period_s, WIDE_SHARES)
+    # Each founding witness has a clinic, and five divide that cost further.
+    is_medium = len(genesis.witnesses) >= 5 and MEDIUM_SHARES.round * clinic_bytes >= _MAX_CONTROL_BYTES
+    return Allowance(clinic_bytes, period_s, MEDIUM_SHARES if is_medium else TIGHT_SHARES)
+
+
 def estimate_restart_wait_s(genesis: NetworkCreated, rounds: RoundConfig) -> float:
     """Return how long a restarted clinic waits before its first handshake."""
     period_s = estimate_period_s(genesis, rounds.interval_s, rounds.deadline_s)
-    return HANDSHAKE_BYTES / compute_refill_rate(compute_clinic_allowance(genesis), period_s)
+    return DIAL_BYTES / create_allowance(genesis, period_s).refill_rate
 
 
 def compute_urgent_probes(genesis: NetworkCreated, deadline_s: float) -> tuple[float, float]:
     """Return the interval of a round's urgent probes, and the round's age at which they end."""
     training_s = _estimate_training_s(ModelLayout(genesis.model).expert.element_count)
-    probe_count = _URGENT_PROBE_SHARE * ROUND_SHARE * compute_clinic_allowance(genesis) / PROBE_BYTES
+    probe_count = _URGENT_PROBE_SHARE * compute_clinic_allowance(genesis) / PROBE_BYTES
     probe_s = max(min(deadline_s, training_s) / probe_count, _MIN_URGENT_PROBE_S)
     return probe_s, min(2 * deadline_s, 4 * probe_count * probe_s)
 
 
 def count_lease_probes(genesis: NetworkCreated) -> float:
-    return _LEASE_PROBE_SHARE * ROUND_SHARE * compute_clinic_allowance(genesis) / PROBE_BYTES
+    return _LEASE_PROBE_SHARE * compute_clinic_allowance(genesis) / PROBE_BYTES
 
 
 def get_max_shared_update_bytes(layout: ModelLayout) -> int:
@@ -87,14 +102,17 @@ def check_model_size(
     if update_layout.element_count:
         round_bytes += (MIN_TERM_COUNT + MASK_SUM_COUNT) * 4 * update_layout.element_count
         round_bytes += ModelLayout(spec).shared.file_size
-    if round_bytes > (grant_bytes := int(ROUND_SHARE * clinic_count * clinic_bytes)):
+    period_s = estimate_period_s(genesis, rounds.interval_s, rounds.deadline_s)
+    allowance = create_allowance(genesis, period_s)
+    # Between rounds the buckets fill, and a round may use what exceeds their reserves.
+    share = allowance.shares.round + bool(rounds.interval_s) * allowance.shares.clinics / 2
+    if round_bytes > (grant_bytes := int(share * clinic_count * clinic_bytes)):
         raise InputError(
             f"a round's messages and shared parts take about {round_bytes} bytes, but the coordinator's "
             f"allowance for {clinic_count} clinics leaves them {grant_bytes}; use a larger --expert-size or "
             "more clinics"
         )
-    period_s = estimate_period_s(genesis, rounds.interval_s, rounds.deadline_s)
-    if compute_idle_probe_s(clinic_bytes, period_s) > _MAX_IDLE_PROBE_S:
+    if allowance.idle_probe_s > _MAX_IDLE_PROBE_S:
         raise InputError(
             f"the heartbeats of a round interval of {period_s:g} s do not fit in the coordinator's allowance "
             f"of {clinic_bytes:.0f} bytes a clinic; use a larger --expert-size or a shorter interval"

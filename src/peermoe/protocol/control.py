@@ -62,7 +62,7 @@ class Held(_Message, frozen=True, gc=False):
 
 
 class Hello(_Message, frozen=True):
-    """The first message on a connection. `joined_sequence` is None until this process has joined."""
+    """Opens a session, as a `ShortHello`. `joined_sequence` is None until this process has joined."""
 
     joined_sequence: int | None
     address: Address | None
@@ -278,8 +278,7 @@ class ApprovedServed(_Message, frozen=True):
 
 
 ClinicMessage = (
-    Hello
-    | Held
+    Held
     | Lost
     | Discarded
     | Declare

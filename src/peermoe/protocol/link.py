@@ -24,10 +24,34 @@ class Active(_LinkMessage, frozen=True):
     """The clinic opens its session with the coordinator of the highest epoch."""
 
     epoch: int
+    # How many more epochs would get a grant of tokens now.
+    grant_count: int = 0
+
+
+class Standby(_LinkMessage, frozen=True):
+    """The answer to `Connected` while another coordinator is active."""
 
 
 class CompressedFrame(_LinkMessage, frozen=True):
     """A frame of the session's messages, compressed by Zstandard."""
+
+    frame: bytes
+
+
+class OpenSession(_LinkMessage, frozen=True):
+    """The clinic's answer to `Active`: a compressed `ShortHello`."""
+
+    frame: bytes
+
+
+class RequestDigests(_LinkMessage, frozen=True):
+    """The indices of the `ShortHello`'s prefixes that the ledger lacks. Answered with `Digests`."""
+
+    indices: list[int]
+
+
+class Digests(_LinkMessage, frozen=True):
+    """A compressed list."""
 
     frame: bytes
 
@@ -44,8 +68,8 @@ class ImportApiTokens(msgspec.Struct, frozen=True, array_like=True, tag=True):
     token_set: TokenSet
 
 
-ClinicLinkMessage = Connected | CompressedFrame
-CoordinatorLinkMessage = Active | CompressedFrame | ApiTokens
+ClinicLinkMessage = Connected | OpenSession | Digests | CompressedFrame
+CoordinatorLinkMessage = Active | Standby | RequestDigests | CompressedFrame | ApiTokens
 
 
 def is_link_message(body: bytes) -> bool:

@@ -9,7 +9,8 @@ from collections.abc import Awaitable, Callable
 from typing import Final, NamedTuple
 
 from peermoe.durations import POLL_S
-from peermoe.transport.limiter import HANDSHAKE_BYTES, ByteLimiter
+from peermoe.transport.allowance import HANDSHAKE_BYTES
+from peermoe.transport.limiter import ByteLimiter
 
 # About two runs of `doctor`.
 _MAX_DEBT_BYTES: Final = 48 << 10

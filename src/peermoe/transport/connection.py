@@ -114,6 +114,10 @@ class Connection:
         """See `Account.pay_peer`."""
         return self._account is None or self._account.pay_peer(byte_count)
 
+    def send_advance(self) -> None:
+        if self._account:
+            self._account.send_advance()
+
     def start_call(self, request: msgspec.Struct, *, is_watched: bool = True) -> asyncio.Future[bytes]:
         """A watched call has no timeout while the peer answers probes, and fails once it does not."""
         call_id = self._send_request(request, is_watched)

@@ -12,13 +12,14 @@ from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
+from peermoe.transport.allowance import CLIENT_HELLO_BYTES, DIAL_BYTES, HANDSHAKE_BYTES, SYN_BYTES
 from peermoe.transport.command_limit import CommandLimit, Source
 from peermoe.transport.connection import Connection, Handler, Link
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import find_proxy
 from peermoe.transport.frames import PROTOCOL_VERSION, Greeting
 from peermoe.transport.inflows import Downlink
-from peermoe.transport.limiter import CLIENT_HELLO_BYTES, HANDSHAKE_BYTES, SYN_BYTES, ByteLimiter
+from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
 from peermoe.transport.meter import ByteMeter
 from peermoe.transport.network import TLS_NETWORK, Network
@@ -35,8 +36,14 @@ PartitionScope = Literal["all", "peers", "none"]
 _BACKGROUND_TIMEOUT_RATIO: Final = 3
 # Above the handshakes of a whole fleet that reconnects at once.
 _MAX_HANDSHAKE_COUNT: Final = 2048
+# The rest of a TCP handshake after SYN_BYTES, and the close.
+_IDLE_CONNECTION_BYTES: Final = 210
 # The share of a link's rate that is left after TCP/IP and Ethernet headers.
 _PAYLOAD_SHARE: Final = 0.95
+
+
+class ShortUptimeError(ConnectionError):
+    pass
 
 
 class Endpoint:
@@ -124,15 +131,22 @@ class Endpoint:
         handshake_timeout_s: float = OPERATION_TIMEOUT_S,
         on_connect: Callable[[], None] = lambda: None,
         rank: int = 0,
+        min_uptime_s: float = 0.0,
     ) -> Connection:
-        """Like `dial_node`, but first wait for the tokens of both ends' handshakes."""
+        """Like `dial_node`, but first wait for the tokens of both ends' handshakes.
+
+        The handshake starts once the TCP connection has lasted `min_uptime_s`.
+        """
         limiter = self.link.limiter
         assert limiter
         # The bytes between two coordinators count at both addresses.
         cost_factor = 1 if limiter.is_clinic else 2
-        await limiter.wait_for_tokens(cost_factor * HANDSHAKE_BYTES, rank)
+        await limiter.wait_for_tokens(cost_factor * DIAL_BYTES, rank)
         limiter.charge_bytes(cost_factor * SYN_BYTES)
         stream = await self._connect_stream(address, credentials)
+        if min_uptime_s:
+            limiter.charge_bytes(cost_factor * _IDLE_CONNECTION_BYTES)
+            await _require_uptime(stream, min_uptime_s)
         async with limit_running_time(handshake_timeout_s):
             # No tokens are held during the TCP handshake, so an unreachable address delays no other.
             with contextlib.ExitStack() as cleanup:
@@ -148,7 +162,9 @@ class Endpoint:
                     # A TLS 1.3 client's handshake ends with the server's first answer, so none has arrived.
                     limiter.charge_bytes(cost_factor * CLIENT_HELLO_BYTES - byte_count)
                 raise
-            return await self._greet_peer(address, stream, certificate)
+            connection = await self._greet_peer(address, stream, certificate)
+        connection.send_advance()
+        return connection
 
     async def connect_peer(self, peer: Peer) -> Connection:
         """Return the pooled connection to a clinic. Raises ConnectionError if the clinic is unreachable."""
@@ -239,8 +255,10 @@ class Endpoint:
             self._tasks.start_task(self._serve_stream(stream, host))
 
     async def _serve_stream(self, stream: TlsStream, host: str) -> None:
+        # A clinic may first require an uptime of this coordinator.
+        idle_s = self.link.limiter.reconnection_s if self.commands and self.link.limiter else 0
         with contextlib.suppress(OSError):
-            async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S):
+            async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S + idle_s):
                 with self._handshakes.track_connection(host):
                     await self._hold_unpaid_host(stream, host)
                     certificate = await _complete_handshake(stream)
@@ -279,6 +297,17 @@ class Endpoint:
         connection = Connection(self.link, stream, tls.parse_peer_identity(certificate))
         connection.send_greeting()
         return connection
+
+
+async def _require_uptime(stream: TlsStream, uptime_s: float) -> None:
+    """Raise ShortUptimeError, unless the connection stays open for `uptime_s`."""
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(stream.close)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(uptime_s):
+                await stream.wait_until_readable()
+            raise ShortUptimeError(f"the coordinator restarts in a loop, and must run for {uptime_s:.0f} s")
+        cleanup.pop_all()
 
 
 async def _complete_handshake(stream: TlsStream) -> dict[str, Any]:

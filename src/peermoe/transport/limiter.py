@@ -1,42 +1,34 @@
 """Keeps the bytes on the coordinators' connections within the allowance. See docs/protocol.md.
 
 A sender pays tokens for each byte, and waits while it has none. Tokens have two sources: each clinic's bucket
-fills at a fixed rate, and the active coordinator gets a grant for each round. The ends of a connection pass
-tokens to each other, which creates none, and a new process starts without any.
+fills at a fixed rate, and the active coordinator gets grants, which the ledger counts. The ends of a
+connection pass tokens to each other, which creates none, and a new process starts without any.
 """
 
 import asyncio
 import enum
 import math
-import ssl
 from collections import deque
 from collections.abc import Iterator
 from typing import Final, Protocol
 
+from peermoe.transport.allowance import (
+    ADVANCE_BYTES,
+    DIAL_BYTES,
+    EPOCH_SHARE,
+    HANDSHAKE_BYTES,
+    PROBE_BYTES,
+    RECONNECTION_BYTES,
+    WRITE_BYTES,
+    Allowance,
+)
 from peermoe.transport.frames import HEADER, Kind
 
-# Shares of the allowance: what the clinics' buckets gain in a period, and what they hold; what all
-# coordinators' buckets hold; and a round's grant. The rest of 3% is for `command_limit`.
-REFILL_SHARE: Final = 0.3
-_CLINIC_SHARE: Final = 0.11
-_COORDINATOR_SHARE: Final = 0.04
-ROUND_SHARE: Final = 0.52
-
-# IP-level bytes of both directions: a SYN and a RST; a ClientHello that gets no answer; and a whole
-# connection with its greetings and its close. From OpenSSL 3.5 on, each side adds a post-quantum key share.
-_KEY_SHARE_BYTES: Final = 1200 * (ssl.OPENSSL_VERSION_INFO >= (3, 5))
-SYN_BYTES: Final = 120
-CLIENT_HELLO_BYTES: Final = 900 + _KEY_SHARE_BYTES
-HANDSHAKE_BYTES: Final = 3600 + 2 * _KEY_SHARE_BYTES
-# A TLS record, and the headers of its segment and of the acknowledgement.
-_WRITE_BYTES: Final = 22 + 2 * 52
-PROBE_BYTES: Final = 2 * (HEADER.size + _WRITE_BYTES)
 _ETHERNET_SEGMENT_BYTES: Final = 1448
 
-# A bucket keeps this share of its capacity for reconnections and control frames, up to this much a clinic.
-_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.45, 64 << 10
-# A small bucket holds one transfer from each clinic, and this many for its own handshake.
-_SMALL_CHUNK_COUNT: Final = 8
+# A bucket keeps this share of its capacity for reconnections and control frames. A clinic's keeps at most the
+# first value, and a coordinator's the second for each clinic.
+_RESERVE_SHARE, _MAX_RESERVE_BYTES, _MAX_COORDINATOR_RESERVE_BYTES = 0.6, 44 << 10, 8 << 10
 # Bulk data leaves this share of a round's grant to the control frames.
 _ROUND_CONTROL_SHARE: Final = 0.1
 # A longer queue of frames, such as a ledger backlog, has the priority of bulk data.
@@ -47,10 +39,9 @@ _MAX_FRAME_COUNT: Final = 4096
 _MIN_CHUNK_BYTES: Final = 1500
 # A coordinator's call pays for an answer up to this size, which therefore never waits.
 _MAX_ANSWER_BYTES: Final = 64
-_ANSWER_COST: Final = HEADER.size + _MAX_ANSWER_BYTES + _WRITE_BYTES
-# Probes of a witness's host, which has the most connections, take a third of its refill at this many a probe.
-_IDLE_PROBE_RATIO, _MIN_IDLE_PROBE_S = 6.6, 8.0
-# A new certificate yields one bucket of tokens, on a logarithmic scale of its age between these values.
+_ANSWER_COST: Final = HEADER.size + _MAX_ANSWER_BYTES + WRITE_BYTES
+# A new certificate yields this share of an allowance, on a logarithmic scale of its age between these values.
+_CERTIFICATE_SHARE: Final = 0.11
 _MIN_CERTIFICATE_AGE_S, _MAX_CERTIFICATE_AGE_S = 2.0, 600.0
 # See `wait_for_tokens`.
 URGENT_RANK: Final = -2
@@ -75,38 +66,17 @@ class Sender(Protocol):
     def resume_writing(self) -> None: ...
 
 
-def compute_refill_rate(clinic_allowance_bytes: float, period_s: float) -> float:
-    return REFILL_SHARE * clinic_allowance_bytes / period_s
-
-
-def compute_idle_probe_s(clinic_allowance_bytes: float, period_s: float) -> float:
-    rate = compute_refill_rate(clinic_allowance_bytes, period_s)
-    return max(_IDLE_PROBE_RATIO * PROBE_BYTES / rate, _MIN_IDLE_PROBE_S)
-
-
 class ByteLimiter:
     """One process's token bucket. That of a coordinator has no refill rate, and needs `set_fleet_size`."""
 
-    def __init__(
-        self,
-        clinic_allowance_bytes: float,
-        period_s: float,
-        *,
-        is_clinic: bool,
-        certificate_age_s: float = math.inf,
-    ) -> None:
+    def __init__(self, allowance: Allowance, *, is_clinic: bool, certificate_age_s: float = math.inf) -> None:
         self.is_clinic = is_clinic
-        self._clinic_allowance_bytes = clinic_allowance_bytes
         self._loop = asyncio.get_running_loop()
         self._level = self._round_level = self._round_capacity = 0.0
-        self._clinic_count, self._capacity = (
-            1,
-            max(_CLINIC_SHARE * clinic_allowance_bytes, 2 * HANDSHAKE_BYTES),
-        )
-        self._reserve = min(_RESERVE_SHARE * self._capacity, _MAX_RESERVE_BYTES)
+        self._clinic_count = self._coordinator_count = 1
+        self._set_allowance(allowance)
         self._refilled_at = self._loop.time()
         self._issued_at = self._refilled_at - certificate_age_s
-        self.period_s = period_s
         self._accounts: dict[Account, None] = {}
         # Those whose sender waits for tokens, and those that have no request for a refill at their peer.
         self._blocked: dict[Account, None] = {}
@@ -114,26 +84,27 @@ class ByteLimiter:
         # The bytes that each peer has requested.
         self._requests: dict[Priority, dict[Account, int]] = {priority: {} for priority in Priority}
         self._waiters: dict[asyncio.Future[None], tuple[int, int]] = {}
+        self._turn_times: dict[str, float] = {}
         self._timer: asyncio.Handle | None = None
         self._is_dispatch_due = False
 
     @property
-    def refill_rate(self) -> float:
-        """Of one clinic, in bytes a second."""
-        return compute_refill_rate(self._clinic_allowance_bytes, self.period_s)
-
-    @property
-    def idle_probe_s(self) -> float:
-        return compute_idle_probe_s(self._clinic_allowance_bytes, self.period_s)
+    def period_s(self) -> float:
+        return self.allowance.period_s
 
     @property
     def grant_bytes(self) -> float:
-        return ROUND_SHARE * self._clinic_count * self._clinic_allowance_bytes
+        return self.allowance.shares.round * self._clinic_count * self.allowance.clinic_bytes
+
+    @property
+    def reconnection_s(self) -> float:
+        """The time in which a witness's host gains the tokens of its two connections and its session."""
+        return RECONNECTION_BYTES / self.refill_rate
 
     @property
     def is_refill_slow(self) -> bool:
-        """Whether an empty bucket needs over 10 s for the largest reserve."""
-        return 10 * self.refill_rate < _MAX_RESERVE_BYTES
+        """Whether an empty bucket needs over 10 s for a queue of control frames."""
+        return 10 * self.refill_rate < _MAX_CONTROL_BYTES
 
     @property
     def has_connections(self) -> bool:
@@ -158,16 +129,14 @@ class ByteLimiter:
     def set_period(self, period_s: float) -> None:
         """Call once a coordinator has stated it. That also ends the tokens of a new certificate."""
         self._refill_tokens()
-        self.period_s, self._issued_at = period_s, -math.inf
-        self._schedule_dispatch()
+        self._issued_at = -math.inf
+        if period_s != self.period_s:
+            self._set_allowance(self.allowance._replace(period_s=period_s))
+            self._schedule_dispatch()
 
-    def set_fleet_size(self, clinic_count: int, coordinator_count: int, is_small: bool) -> None:
-        """A restart loses the bucket's tokens, so that of a standby or a new process `is_small`."""
-        self._clinic_count = clinic_count
-        self._capacity = _COORDINATOR_SHARE * clinic_count * self._clinic_allowance_bytes / coordinator_count
-        if is_small:
-            self._capacity = min(self._capacity, (clinic_count + _SMALL_CHUNK_COUNT) * _MIN_CHUNK_BYTES)
-        self._reserve = min(_RESERVE_SHARE * self._capacity, clinic_count * _MAX_RESERVE_BYTES)
+    def set_fleet_size(self, clinic_count: int, coordinator_count: int) -> None:
+        self._clinic_count, self._coordinator_count = max(clinic_count, 1), coordinator_count
+        self._set_allowance(self.allowance)
         if self._refillable and self._needs_refill():
             self._schedule_dispatch()
 
@@ -181,6 +150,10 @@ class ByteLimiter:
         self.open_round()
         self._level = self._capacity
 
+    def open_epoch(self) -> None:
+        """Call only for an epoch that `EpochGrants` allows, once a quorum has promised it."""
+        self._add_tokens(EPOCH_SHARE * self._clinic_count * self.allowance.clinic_bytes, is_capped=False)
+
     def close_round(self) -> None:
         """The rest of the grant fills the buckets. What they cannot hold expires."""
         self._level += self._round_level
@@ -188,7 +161,7 @@ class ByteLimiter:
         self._serve_requests(Priority.REFILL, 0)
         # A bucket that refills within seconds is not worth a frame.
         accounts = self._list_clinic_accounts() if self.is_refill_slow else []
-        byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * _WRITE_BYTES
+        byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * WRITE_BYTES
         for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
             account.send_tokens(Priority.PAYMENT, byte_count)
         self._level = min(self._level, self._capacity)
@@ -203,6 +176,13 @@ class ByteLimiter:
             round_bytes = max(self._round_level - _ROUND_CONTROL_SHARE * self._round_capacity, 0)
             return round_bytes + max(self._level - self._reserve / 2, min(self._level, 0))
         return self._level - self._reserve
+
+    def covers_reconnections(self, count: float, epoch_grant_count: int) -> bool:
+        """A bucket that is nearly full covers any number."""
+        byte_count = (
+            count * RECONNECTION_BYTES - epoch_grant_count * EPOCH_SHARE * self.allowance.clinic_bytes
+        )
+        return self.count_tokens(Priority.CONTROL) >= min(byte_count, 0.9 * self._capacity)
 
     def estimate_wait_s(self) -> float:
         """Return the time in which all clinics gain the tokens that this coordinator's senders wait for."""
@@ -229,6 +209,15 @@ class ByteLimiter:
             self._level -= (moved_bytes := min(byte_count, self._level))
             self._add_payment(moved_bytes)
         return has_tokens
+
+    def take_turn(self, kind: str, clinic_bytes: int, share: float = 0.15) -> bool:
+        """Return whether optional work, which costs `clinic_bytes` a clinic, may wait for tokens this time.
+
+        Each `kind` thereby gets `share` of the refill. Otherwise other traffic could starve it.
+        """
+        if is_due := self._loop.time() >= self._turn_times.get(kind, -math.inf):
+            self._turn_times[kind] = self._loop.time() + clinic_bytes / (share * self.refill_rate)
+        return is_due
 
     async def wait_for_tokens(self, byte_count: int, rank: int = 0) -> None:
         """Return once the bucket has `byte_count`, without taking them.
@@ -258,12 +247,32 @@ class ByteLimiter:
             self._schedule_dispatch()
         return byte_count
 
+    def _set_allowance(self, allowance: Allowance) -> None:
+        self.allowance, shares = allowance, allowance.shares
+        self.refill_rate, self.idle_probe_s = allowance.refill_rate, allowance.idle_probe_s
+        if self.is_clinic:
+            share, max_reserve = shares.clinics, _MAX_RESERVE_BYTES
+        else:
+            share = shares.coordinators * self._clinic_count / self._coordinator_count
+            max_reserve = self._clinic_count * _MAX_COORDINATOR_RESERVE_BYTES
+        self._capacity = max(share * allowance.clinic_bytes, DIAL_BYTES + HANDSHAKE_BYTES)
+        self._reserve = min(_RESERVE_SHARE * self._capacity, max_reserve)
+
     def _list_clinic_accounts(self) -> list["Account"]:
         return [account for account in self._accounts if account.cost_factor == 1]
 
+    @property
+    def _is_forwarding(self) -> bool:
+        return not self.is_clinic and self.has_low_clinic
+
     def _needs_refill(self) -> bool:
         """A coordinator also collects for the clinics that have asked it."""
-        return self.is_low or (not self.is_clinic and self.has_low_clinic)
+        return self.is_low or self._is_forwarding
+
+    def _count_forwarded_bytes(self) -> float:
+        """Return what a coordinator collects for the clinics, beyond its own capacity."""
+        requests = self._requests[Priority.REFILL].items()
+        return 0 if self.is_clinic else sum(count for account, count in requests if account.cost_factor == 1)
 
     def _add_payment(self, byte_count: float) -> None:
         round_bytes = min(byte_count, self._round_capacity - self._round_level)
@@ -289,7 +298,8 @@ class ByteLimiter:
         """They depend only on the time, so all processes of a restart loop share them."""
         age_s = min(max(now - self._issued_at, 0), _MAX_CERTIFICATE_AGE_S)
         scale = math.log1p(_MAX_CERTIFICATE_AGE_S / _MIN_CERTIFICATE_AGE_S)
-        return self._capacity * math.log1p(age_s / _MIN_CERTIFICATE_AGE_S) / scale
+        byte_count = max(_CERTIFICATE_SHARE * self.allowance.clinic_bytes, self._capacity)
+        return byte_count * math.log1p(age_s / _MIN_CERTIFICATE_AGE_S) / scale
 
     def _schedule_dispatch(self) -> None:
         if not self._is_dispatch_due:
@@ -309,8 +319,10 @@ class ByteLimiter:
         used_bytes = self._resume_senders(Priority.BULK, used_bytes)
         self._serve_requests(Priority.BULK, used_bytes)
         self._serve_requests(Priority.REFILL, used_bytes)
-        for account in list(self._refillable) if self._needs_refill() else ():
-            account.request_tokens(Priority.REFILL, (self._capacity - self._level) / peer_count)
+        if self._refillable and self._needs_refill():
+            missing_bytes = self._capacity - self._level + self._count_forwarded_bytes()
+            for account in list(self._refillable):
+                account.request_tokens(Priority.REFILL, missing_bytes / peer_count)
         is_short = self._blocked or self._requests[Priority.CONTROL] or self._requests[Priority.BULK]
         if is_short and not self.is_clinic and self.count_tokens(Priority.BULK) < 2 * _MIN_CHUNK_BYTES:
             # The other clinics give up to half of their reserves.
@@ -337,7 +349,9 @@ class ByteLimiter:
 
     def _compute_poll_s(self) -> float:
         is_urgent = self._blocked or self._waiters or self._requests[Priority.CONTROL]
-        poll_s = max((_WRITE_BYTES if is_urgent else _MIN_CHUNK_BYTES) / self.refill_rate, 0.02)
+        byte_counts = [count - self._level for _, count in self._waiters.values() if count > self._level]
+        byte_count = min([WRITE_BYTES if is_urgent else _MIN_CHUNK_BYTES, *byte_counts])
+        poll_s = max(byte_count / self.refill_rate, 0.02)
         age_s = self._loop.time() - self._issued_at
         return min(poll_s, max(age_s / 50, 0.02)) if age_s < _MAX_CERTIFICATE_AGE_S else poll_s
 
@@ -361,12 +375,12 @@ class ByteLimiter:
             account, byte_count = next(iter(requests.items()))
             available_bytes = self.count_tokens(priority) - kept_bytes
             min_bytes = self._count_min_refill_bytes() if priority == Priority.REFILL else _MIN_CHUNK_BYTES
-            if available_bytes < min_bytes + _WRITE_BYTES:
+            if available_bytes < min_bytes + WRITE_BYTES:
                 return
             del requests[account]
             # The further chunk saves the next small frames a request.
             byte_count = max(byte_count + _MIN_CHUNK_BYTES * (priority == Priority.CONTROL), _MIN_CHUNK_BYTES)
-            byte_count = int(min(byte_count, available_bytes - _WRITE_BYTES))
+            byte_count = int(min(byte_count, available_bytes - WRITE_BYTES))
             if priority == Priority.REFILL:
                 self._level -= byte_count
             else:
@@ -493,6 +507,10 @@ class Account:
             self.sender.add_frame(Kind.TOKENS, b"", byte_count, Priority.PAYMENT)
         return has_tokens
 
+    def send_advance(self) -> None:
+        self._limiter.charge_bytes(ADVANCE_BYTES)
+        self.send_tokens(Priority.PAYMENT, ADVANCE_BYTES)
+
     def estimate_cost(self) -> int:
         """Return the tokens with which all that waits can be written, whatever the rounding."""
         return self._estimate_bytes((self._queued_bytes or self.sender.count_bulk_bytes()) + HEADER.size)
@@ -523,7 +541,9 @@ class Account:
                 # The peer has paid for this connection's frames, so they go first.
                 limiter._blocked = {self: None} | limiter._blocked
             # Tokens for a waiting sender may exceed the capacity. Only an empty bucket asks for them.
-            limiter._add_tokens(byte_count, is_capped=priority == Priority.REFILL)
+            limiter._add_tokens(
+                byte_count, is_capped=priority == Priority.REFILL and not limiter._is_forwarding
+            )
 
     def _block_sender(self) -> None:
         if self._is_open:
@@ -533,8 +553,8 @@ class Account:
     def _estimate_bytes(self, byte_count: int) -> int:
         """Each further segment has its headers, and every second one an acknowledgement."""
         header_bytes = byte_count * (78 / self._segment_bytes + 22 / 16384)
-        return self.cost_factor * (byte_count + _WRITE_BYTES + int(header_bytes))
+        return self.cost_factor * (byte_count + WRITE_BYTES + int(header_bytes))
 
     def _count_writable_bytes(self, priority: Priority) -> int:
-        byte_count = self._limiter.count_tokens(priority) / self.cost_factor - _WRITE_BYTES
+        byte_count = self._limiter.count_tokens(priority) / self.cost_factor - WRITE_BYTES
         return int(byte_count / (1 + 78 / self._segment_bytes + 22 / 16384))

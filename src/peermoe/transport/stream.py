@@ -82,14 +82,18 @@ class TlsStream:
             finally:
                 remove_callback(self._descriptor)
 
-    async def peek_is_http(self) -> bool:
-        """Return whether the start of the unread ClientHello offers HTTP. Raises OSError."""
+    async def wait_until_readable(self) -> None:
+        """Before a client's handshake, only the close of the connection makes it readable."""
         is_readable = asyncio.Event()
         self._loop.add_reader(self._descriptor, is_readable.set)
         try:
             await is_readable.wait()
         finally:
             self._loop.remove_reader(self._descriptor)
+
+    async def peek_is_http(self) -> bool:
+        """Return whether the start of the unread ClientHello offers HTTP. Raises OSError."""
+        await self.wait_until_readable()
         return HTTP_PROTOCOL.encode() in socket.socket.recv(self._socket, MAX_RECORD_BYTES, socket.MSG_PEEK)
 
     @property

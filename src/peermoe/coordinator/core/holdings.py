@@ -126,7 +126,7 @@ class Holdings:
     def discard_uncommitted(self, expert: int) -> None:
         """Discard the results of failed merges. No plan of `expert` may be running."""
         digests = {pin.digest for pin in self._versions[expert]}
-        for digest in sorted(digests.difference(self._list_retained_digests(expert))):
+        for digest in sorted(digests.difference(self.list_retained_digests(expert))):
             for clinic in sorted(self.find_digest_holders(expert, digest)):
                 self.discard_copy(clinic, expert, digest)
 
@@ -177,7 +177,7 @@ class Holdings:
             self._outbox.send_message(clinic, Release(pins))
 
     def _remove_obsolete_pins(self, expert: int, released: dict[str, list[Pin]]) -> None:
-        retained = self._list_retained_digests(expert)
+        retained = self.list_retained_digests(expert)
         in_use = set().union(*(digests for other, digests in self.inputs_in_use.values() if other == expert))
         for table in (self._contributions[expert], self._versions[expert]):
             candidates = [
@@ -240,9 +240,9 @@ class Holdings:
                     format_contribution_id(pin.clinic, pin.expert, pin.base_version)
                 )
             return pending is None or pending.record.digest != pin.digest
-        return not self._may_commit(pin) and pin.digest not in self._list_retained_digests(pin.expert)
+        return not self._may_commit(pin) and pin.digest not in self.list_retained_digests(pin.expert)
 
-    def _list_retained_digests(self, expert: int) -> set[str | None]:
+    def list_retained_digests(self, expert: int) -> set[str | None]:
         """Steps have no holders of record, because a clinic without one downloads the version."""
         state = self._state
         retained = [item for key in state.list_lineages(expert) for item in state.list_retained_versions(key)]

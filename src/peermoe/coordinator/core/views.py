@@ -199,6 +199,11 @@ class CoreView:
     def list_reachable_clinics(self) -> list[str]:
         return list(filter(self._context.fleet.is_reachable, self._context.fleet.members))
 
+    def list_version_digests(self, expert: int) -> list[str]:
+        """Return those of the blobs of the expert's retained and released versions."""
+        is_known = expert in self.state.versions
+        return list(filter(None, self._context.holdings.list_retained_digests(expert))) if is_known else []
+
     def list_shared_heads(self, clinic: str) -> SharedHeads:
         largest, are_sizes_known = find_largest_lineages(self._context)
         heads = [self._context.heads.describe_head(lineage) for lineage in largest]
