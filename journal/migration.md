@@ -33,4 +33,5 @@ contributions, and computed and uncomputed remainders. The reference is the sum 
 at the upgrade, and 0.03 to 0.06% after the migration, which is the rounding of 0.2's tails. A later merge had a step of 4.3 kB and a remainder of 8.3 kB.
 The tests were written by a model.
 
-**Cost.** The step of that version is the whole float32 expert, once. Later steps hold only coordinates.
+**Cost.** The step of that version is the whole float32 expert, once. Later steps hold only coordinates. With 12 experts of 20 MB on 5 holders (one run each,
+shared machine), all at once took 7.7 s and up to 855 MB a root. Two at a time, which is kept, took 12.1 s and 655 MB.

@@ -3,14 +3,13 @@
 import pytest
 
 from peermoe.blobs.plan import compute_plan_hash
-from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.migration import MigrationTracker
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.protocol import control
 from tests.coordinator.test_remainders import create_upgraded_cohort, destroy_blob, report_blobs
 from tests.ledger.builders import create_digest
 from tests.ledger.test_blob_table import build_remainder
-from tests.ledger.test_state import build_rollback
+from tests.ledger.test_state import build_rollback, split_clinic
 
 
 def start_migration(cohort, tracker=None):
@@ -27,7 +26,7 @@ def complete_plans(cohort, tracker, plans):
     for root, plan in plans.items():
         result = control.MergeResult(*(create_digest((plan.parent_version, part)) for part in range(3)))
         for digest in result.list_blobs():
-            cohort.context.holdings.add_report(root, Pin(0, plan.parent_version, digest, lineage=0), 0.0)
+            cohort.context.holdings.add_report(root, plan.create_pin(digest), 0.0)
         cohort.tracker.handle_merged(root, control.Merged(compute_plan_hash(plan), result))
     tracker.advance_attempts()
     return cohort.context.outbox.take_output().records
@@ -84,3 +83,16 @@ def test_result_that_a_rollback_has_overtaken_is_not_committed():
     assert complete_plans(cohort, tracker, plans) == []
     (record,) = complete_plans(cohort, *start_migration(cohort, tracker))
     assert (record.parent_version, record.added_remainder_ids) == (3, ("1",))
+
+
+def test_each_lineage_of_a_split_is_migrated_but_at_most_two_at_once():
+    cohort, _ = create_upgraded_cohort()
+    lineages = [0, *(split_clinic(cohort.state, clinic) for clinic in "ab")]
+    tracker, migrated = MigrationTracker(cohort.context, cohort.registry), []
+    while tracker.start_attempts():
+        messages = [pair for pair in cohort.take_messages() if isinstance(pair[1], control.Merge)]
+        migrated.append(sorted({message.plan.lineage for _, message in messages}))
+        for root, message in messages:
+            complete_plans(cohort, tracker, {root: message.plan})
+    assert migrated == [lineages[:2], lineages[2:]]
+    assert not any(cohort.state.get_head(lineage).remainder_ids for lineage in lineages)

@@ -20,6 +20,9 @@ from peermoe.ledger.records import VersionCommitted
 from peermoe.migrations.remainders import list_public_terms
 from peermoe.protocol.control import MergeResult
 
+# A root needs about 8 dense copies of the expert for each, and a small network has the same roots for all.
+_MAX_ATTEMPT_COUNT = 2
+
 
 class MigrationTracker:
     def __init__(self, context: Context, registry: AttemptRegistry) -> None:
@@ -34,7 +37,9 @@ class MigrationTracker:
     def start_attempts(self) -> bool:
         """Return whether any attempt is running."""
         state = self._state
-        for lineage in state.lineages.keys() - self._attempts.keys():
+        for lineage in sorted(state.lineages.keys() - self._attempts.keys()):
+            if len(self._attempts) >= _MAX_ATTEMPT_COUNT:
+                break
             head = state.get_head(lineage)
             if head.remainder_ids and self._tried.get(lineage) != (state.round_number, head.number):
                 self._tried[lineage] = state.round_number, head.number
