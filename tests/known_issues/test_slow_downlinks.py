@@ -6,18 +6,8 @@ from msgspec.structs import replace
 
 from peermoe.config import LinkConfig
 from peermoe.enrolment.genesis import ModelSettings
-from peermoe.protocol.control import MAX_STEP_COUNT
 from tests.deterministic.hourly_network import open_network
-from tests.serving.test_refresh import STEP_SIZE, Driver
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
-
-
-@mark_known_bug("Slow clinics download whole experts")
-def test_download_after_an_absence_is_proportional_to_the_missed_steps():
-    driver, missed_count = Driver(1), MAX_STEP_COUNT + 1
-    (update,) = driver.announce_versions(*range(missed_count + 1))
-    with expect_known_bug():
-        assert update.size <= 4 * missed_count * STEP_SIZE
 
 
 @mark_known_bug("Under `int4`, slow clinics are never current")

@@ -23,11 +23,15 @@ EXPERT_COUNT = 4
 
 
 class Chains:
-    def __init__(self, expert_bytes=512 << 10, encoding="int2", model="synthetic", definition=None):
+    def __init__(
+        self, expert_bytes=512 << 10, encoding="int2", model="synthetic", definition=None, ranks=None
+    ):
         """`definition` is a model that replaces the one of `model`, and has as many experts."""
         options = {"expert_count": EXPERT_COUNT} if model == "synthetic" else {}
         settings = ModelSettings(model=model, expert_bytes=expert_bytes, encoding=encoding, options=options)
         self.genesis = create_genesis("test", settings, {})
+        if ranks:
+            self.genesis = replace(self.genesis, model=replace(self.genesis.model, ranks=ranks))
         self._model = definition or load_model(self.genesis.model)
         self.layout = ModelLayout(definition.spec if definition else self.genesis.model)
         if definition:

@@ -77,8 +77,8 @@ class HeadPublisher:
             peers = self._fleet.list_peers(live or names)
             peers.sort(key=lambda peer: -members[peer.name].uplink_mbps)
             rates = [members[peer.name].uplink_mbps for peer in peers[:_MAX_LISTED_HOLDERS]]
-            # A clinic that moves to the lineage may have scored the version before its last merge.
-            last_steps = [] if head.step_digest else self._list_steps(lineage)[-1:]
+            # A clinic that moves or is rolled back may need only the step that first gave these weights.
+            earlier_steps = [] if head.step_digest else self._list_steps(lineage)
             self._described[key] = Head(
                 expert,
                 lineage,
@@ -88,7 +88,7 @@ class HeadPublisher:
                 head.parent_digest,
                 head.step_digest,
                 self._get_step_size(head),
-                tuple(step for step in last_steps if step.digest == head.digest),
+                tuple(step for step in earlier_steps if step.digest == head.digest)[-1:],
                 fast_holder_count=sum(2 * rate > rates[0] for rate in rates),
                 gateway=self.tree.choose_gateway(lineage, rates[0]) if rates else None,
                 package_digest=head.package_digest,
