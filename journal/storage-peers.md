@@ -10,4 +10,16 @@ every expert, was awaited in each round, and raised the byte allowance.
 | Its connections cost server bytes. Who pays? | It has a clinic's token bucket, and the round's grant shrinks by what that bucket can gain and hold. | No bucket: it could not pay for its first handshake. |
 | How is it kept from being a merging server? | `join` and every start refuse a coordinator's host, by name and by resolved address. | A check at the coordinator, which cannot tell its own public addresses. |
 
+**One key share a domain.** Spreading the first three candidates was not enough: a substitute repeats the first share, and was in any domain. My first fix ordered the candidates at the
+coordinator only. A simulation still found one domain with two shares, because a retry rotates the list before the author masks again; so the author now knows the domains too.
+The next run had a round of 30 s, in which an upload kept reaching two holders of one domain. While just one domain can hold, it gets two shares, or nothing would be saved.
+
+| Fault in a round of 1.1 to 1.3 s (simulated: 12 clinics, 6 storage peers, masks, 20 seeds) | The others' round is longer by | Least inclusion |
+|---|---|---|
+| A domain killed during the saves; during the merges | 0.8 to 1.0 s; at most 0.1 s | 100% |
+| The coordinator's domain killed | 1.4 to 1.6 s | 100% |
+| Two holders paused | 1.0 to 1.7 s | 98% |
+
+With two holders paused, the one substitute is in the wrong domain for at least one of them, so authors mask and upload again. A substitute for each share would avoid that, for two more envelopes and connections.
+
 The address check catches a mistake, not an operator who wants to read updates: nothing shows who owns a machine.

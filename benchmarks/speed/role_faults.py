@@ -54,7 +54,7 @@ class RoleFaults:
             await sleep_until(await self._coordinator.wait_for_opening(round_number) + peak_s)
         period_s = previous.duration_s + preset.gap_s
         # A fault ends between rounds. One that degrades the fleet also lasts through the next round.
-        duration_s = period_s * (1.5 if kind in ("slow-holder", "pause-third") else 0.75)
+        duration_s = period_s * (1.5 if kind in ("slow-holder", "pause-third") or "domain" in kind else 0.75)
         if kind == "bulk-notes":
             append_notes(self._state_directory, targets[0], BULK_ARRIVAL)
             self._log_fault(kind, targets[0], FAULT_ROUND_INTERVAL * period_s)

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from peermoe.config import LinkConfig, RoundConfig
 from peermoe.coordinator.core.events import RoundRequested
-from peermoe.data.links import assign_links
-from peermoe.enrolment.genesis import ModelSettings, compute_initial_digests, create_genesis
+from peermoe.data.links import assign_links, spread_domains
+from peermoe.enrolment.genesis import ModelSettings, compute_initial_digests, count_witnesses, create_genesis
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol.reports import ClinicResult
 from tests.deterministic.failover import find_active
@@ -59,6 +59,10 @@ class HourlyNetwork:
         }
         witness_count = 5 if clinic_count >= 5 else 3
         witnesses = {name: f"witness-{name}" for name in world.random.sample(list(links), witness_count)}
+        if any(link.domain for link in links.values()):
+            hosts = spread_domains(links, lambda name: links[name].domain)
+            hosts = hosts[: count_witnesses([links[name].domain for name in hosts])]
+            witnesses = {name: f"witness-{name}" for name in hosts}
         settings = settings or ModelSettings(
             model="synthetic", expert_bytes=280, options={"expert_count": expert_count}
         )
@@ -76,6 +80,7 @@ class HourlyNetwork:
             )
             rates = LinkConfig(uplink_mbps=link.uplink_mbps, downlink_mbps=link.downlink_mbps)
             node.config = replace(node.config, link=rates, expert_memory_mb=100, round_interval_s=interval_s)
+            node.config = replace(node.config, domain=link.domain, role=link.role)
             world.latencies_s[name] = world.random.uniform(0.005, 0.02)
             world.job_times_s[name, "trainer"] = TRAINER_JOB_S * world.random.uniform(0.6, 1.3)
             world.job_times_s[name, "blob-writer"] = WRITE_S
@@ -145,6 +150,7 @@ class HourlyNetwork:
             result.clinics.get(name, ClinicResult())
             for name, clinic in self.clinics.items()
             if name not in faulty_names
+            and clinic.config.role == "clinic"
             and clinic.process.is_alive
             and clinic.process.paused_until <= opened_at
         ]

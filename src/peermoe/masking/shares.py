@@ -6,7 +6,7 @@ A set of seeds is written as a bit mask.
 
 import functools
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Final
 
 import msgspec
@@ -39,3 +39,17 @@ def select_seeds(seeds: Seeds, seed_set: int) -> Seeds:
 
 def can_unmask(seed_sets: Iterable[int]) -> bool:
     return functools.reduce(operator.or_, seed_sets, 0) == ALL_SEEDS
+
+
+def order_key_holders(names: Iterable[str], domains: Mapping[str, str]) -> list[str]:
+    """Position p gets the share p % 3. Return as many of `names` as fit, with one share for each domain."""
+    remaining, ordered, indices = list(names), list[str](), dict[str, int]()
+    while True:
+        index = len(ordered) % SHARE_COUNT
+        name = next((name for name in remaining if indices.get(domains.get(name, ""), index) == index), None)
+        if name is None:
+            return ordered
+        remaining.remove(name)
+        ordered.append(name)
+        if domain := domains.get(name):
+            indices[domain] = index

@@ -505,6 +505,8 @@ class Assignment(_Message, frozen=True):
     keys: dict[str, PublicKey] = {}
     # Experts that still await further authors. A later assignment decides them.
     undecided_experts: list[int] = []
+    # Like `keys`: their failure domains, or an empty string, if no domain may get two key shares.
+    domains: dict[str, str] = {}
 
 
 class Holders(_Message, frozen=True, omit_defaults=True):
@@ -516,6 +518,7 @@ class Holders(_Message, frozen=True, omit_defaults=True):
     keys: dict[str, PublicKey] = {}
     # The live clinics for which the contribution is masked cannot save it, so its upload need not end.
     lacks_shares: bool = False
+    domains: dict[str, str] = {}
 
 
 class Receipt(_Message, frozen=True, gc=False, omit_defaults=True):

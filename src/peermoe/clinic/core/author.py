@@ -9,9 +9,11 @@ from typing import NamedTuple
 from peermoe.blobs.messages import Priority
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.blobs.store import Pin
+from peermoe.data.links import spread_domains
 from peermoe.durations import POLL_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import MAX_ENVELOPE_COUNT
+from peermoe.masking.shares import order_key_holders
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.protocol.control import (
     MAX_RECEIPT_DELAY_S,
@@ -206,6 +208,7 @@ class AuthorCore:
         self._assignment: Assignment | None = None
         # holder -> the key to which its share is encrypted
         self._keys: dict[str, bytes] = {}
+        self._domains: dict[str, str] = {}
         # expert -> the newest base on which a contribution is known to be saved
         self._saved_bases: dict[int, int] = {}
         # Experts whose contribution to this round is saved.
@@ -236,6 +239,7 @@ class AuthorCore:
         self._now, self._effects = now, []
         if isinstance(event, Assignment | Holders):
             self._keys.update(event.keys)
+            self._domains.update(event.domains)
         match event:
             case Submitted(submission):
                 self._add_submission(submission)
@@ -440,16 +444,17 @@ class AuthorCore:
         submission.is_new = True
 
     def _select_keys(self, candidates: Sequence[Peer]) -> dict[str, bytes]:
-        return {
-            peer.name: self._keys[peer.name]
-            for peer in candidates[:MAX_ENVELOPE_COUNT]
-            if peer.name in self._keys
-        }
+        """A retry reorders the candidates, so the domains are separated here too, if there are two."""
+        names = [peer.name for peer in candidates[:MAX_ENVELOPE_COUNT] if peer.name in self._keys]
+        ordered = order_key_holders(names, self._domains)
+        return {name: self._keys[name] for name in (ordered if len(ordered) >= 2 else names)}
 
     def _list_key_holders(self, submission: Submission, candidates: Sequence[Peer]) -> Sequence[Peer]:
         if (keys := submission.holder_keys) is None:
             return candidates
-        return [peer for peer in candidates if self._keys.get(peer.name) in keys]
+        # An upload reaches the first three, which must not share a domain.
+        holders = (peer for peer in candidates if self._keys.get(peer.name) in keys)
+        return spread_domains(holders, lambda peer: self._domains.get(peer.name) or None)
 
     def _lacks_two_shares(self, submission: Submission, candidates: Sequence[Peer]) -> bool:
         """Whether only new masks would let `candidates` save it."""

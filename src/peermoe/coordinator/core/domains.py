@@ -7,6 +7,7 @@ from peermoe.coordinator.core.outbox import Outbox
 from peermoe.data.links import spread_domains
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import DomainAssigned, DomainsAvailable
+from peermoe.model.aggregation import SHARE_COUNT
 
 
 class FailureDomains:
@@ -59,6 +60,13 @@ class FailureDomains:
         if not self._outbox.state.domains.is_spread(holders, author):
             self.record_availability()
         return tuple(holders)
+
+    def separates_shares(self) -> bool:
+        """Whether no domain may get two key shares of a contribution, with which its owner could read it."""
+        state = self._outbox.state
+        known = state.domains.available | state.domains.missing
+        # With two domains only, each pause of a holder would cost its authors a new upload.
+        return state.genesis.is_masked and (len(known) >= SHARE_COUNT or self.has_three_domains())
 
     def is_one_domain(self, holders: Sequence[str]) -> bool:
         domain = self.declared.get(holders[0]) if holders else None

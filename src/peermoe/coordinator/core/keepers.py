@@ -43,14 +43,26 @@ def survives_one_failure(fleet: Fleet, keepers: Keepers) -> bool:
 
 
 class KeyDirectory:
-    """Gives each author the public keys of its holders, once a session."""
+    """Gives each author the public keys and the domains of its holders, once a session."""
 
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._sent_keys: dict[str, dict[str, bytes]] = {}
+        self._sent_domains: dict[str, dict[str, str]] = {}
 
     def forget_session(self, clinic: str) -> None:
         self._sent_keys.pop(clinic, None)
+        self._sent_domains.pop(clinic, None)
+
+    def take_new_domains(self, clinic: str, peers: Iterable[Peer]) -> dict[str, str]:
+        domains = self._fleet.domains
+        if not (domains.declared and domains.separates_shares()):
+            return dict.fromkeys(self._sent_domains.pop(clinic, ()), "")
+        sent = self._sent_domains.setdefault(clinic, {})
+        current = {peer.name: domains.declared.get(peer.name, "") for peer in peers}
+        new_domains = {name: domain for name, domain in current.items() if sent.get(name) != domain}
+        sent |= new_domains
+        return new_domains
 
     def take_new_keys(self, clinic: str, peers: Iterable[Peer]) -> dict[str, bytes]:
         sent, members = self._sent_keys.setdefault(clinic, {}), self._fleet.members

@@ -84,9 +84,14 @@ def _list_recipients(context: Context, pending: Pending) -> list[tuple[str, int]
         (name, index) for name, index in indices.items() if name not in keepers and fleet.can_hold(name)
     ]
     rarest = min(range(SHARE_COUNT), key=lambda index: counts[get_share_seeds(index)])
-    further = context.placement.choose_further_peers(1, holders, {author, *indices})
+    # A domain that has had a share can only get the same again, too.
+    declared = fleet.domains.declared if fleet.domains.separates_shares() else {}
+    domain_indices = {declared[name]: index for name, index in indices.items() if name in declared}
+    further = context.placement.choose_further_peers(
+        SHARE_COUNT if declared else 1, holders, {author, *indices}
+    )
     neighbours = fleet.domains.list_neighbours(holders)
     return sorted(
-        [*recipients, *((name, rarest) for name in further)],
+        [*recipients, *((name, domain_indices.get(declared.get(name, ""), rarest)) for name in further)],
         key=lambda item: (item[0] in neighbours, counts[get_share_seeds(item[1])]),
     )

@@ -19,6 +19,7 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.ledger.state import LedgerState
+from peermoe.masking.shares import order_key_holders
 from peermoe.model.protocol import SHARED
 from peermoe.transport.endpoint import Peer
 
@@ -202,17 +203,33 @@ class Placement:
 
         Each holder is first for an equal part of the group. The list is shared, and must not be changed.
         """
-        group = self.join_group(clinic, lineage)
+        fleet, group = self._fleet, self.join_group(clinic, lineage)
         candidates = self._refresh_candidates(group)
         if not group.rankings:
-            peers = self._fleet.list_peers(candidates)
-            first, substitutes = peers[: self._copy_count], peers[self._copy_count :]
-            group.rankings = tuple(first[i:] + first[:i] + substitutes for i in range(self._copy_count))
+            first, substitutes = candidates[: self._copy_count], candidates[self._copy_count :]
+            group.rankings = tuple(
+                fleet.list_peers(self.separate_shares(first[i:] + first[:i] + substitutes))
+                for i in range(self._copy_count)
+            )
         peers = group.rankings[zlib.crc32(clinic.encode()) % self._copy_count]
-        if clinic in candidates:
-            others = (peer.name for peer in peers if peer.name != clinic)
-            peers = self._fleet.list_peers(self._fleet.domains.spread_names(others))
-        return self._replace_unreachable_holders(clinic, peers) if self._fleet.isolated_names else peers
+        # `separate_shares` may have added a substitute, which no refresh of the candidates covers.
+        if any(peer.name == clinic for peer in peers) or (peers and not fleet.can_hold(peers[-1].name)):
+            others = (peer.name for peer in peers if peer.name != clinic and fleet.can_hold(peer.name))
+            peers = fleet.list_peers(self.separate_shares(fleet.domains.spread_names(others), clinic))
+        return self._replace_unreachable_holders(clinic, peers) if fleet.isolated_names else peers
+
+    def separate_shares(self, names: list[str], author: str = "") -> list[str]:
+        """Reorder and complete a contribution's candidates, so that each domain gets one key share only."""
+        domains = self._fleet.domains
+        if not (domains.declared and domains.separates_shares()):
+            return names
+        ordered = order_key_holders(names, domains.declared)
+        for position in range(len(ordered), _CANDIDATE_COUNT):
+            other_holders = [name for index, name in enumerate(ordered) if index != position - ROOT_COUNT]
+            further = self.choose_further_peers(1, other_holders, [author, *ordered])
+            ordered = order_key_holders(ordered + further, domains.declared)
+        # While a single domain can hold, it has to get two.
+        return ordered if len(ordered) >= 2 else names
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
         """A clinic keeps its group through the rounds in which it trains other experts."""

@@ -156,11 +156,12 @@ class Round:
     def send_assignments(self) -> None:
         for clinic in sorted(self._reassigned):
             participant = self.participants[clinic]
-            peers = itertools.chain(*participant.holders.values()) if self._state.genesis.is_masked else ()
+            peers = [*itertools.chain(*participant.holders.values())] if self._state.genesis.is_masked else []
             message = Assignment(
                 self.number,
                 dict(participant.holders),
                 keys=self._context.keys.take_new_keys(clinic, peers),
+                domains=self._context.keys.take_new_domains(clinic, peers),
                 undecided_experts=sorted(participant.undecided),
             )
             self._context.outbox.send_message(clinic, message)

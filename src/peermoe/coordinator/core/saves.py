@@ -203,10 +203,9 @@ class SaveTracker:
         ranked = placement.rank_holders(pin.clinic, self._state.get_lineage(pin.clinic, pin.expert))
         names = [peer.name for peer in ranked]
         others = placement.choose_further_peers(2, names, [pin.clinic])
-        candidates = fleet.list_peers(
-            fleet.domains.spread_names(dict.fromkeys([*holding[:1], *names, *others]))
-        )
+        names = fleet.domains.spread_names(dict.fromkeys([*holding[:1], *names, *others]))
         is_masked = self._state.genesis.is_masked and not message.declaration.is_external
+        candidates = fleet.list_peers(placement.separate_shares(names, pin.clinic) if is_masked else names)
         keys = self._context.keys.take_new_keys(pin.clinic, candidates if is_masked else ())
         self._context.outbox.send_message(
             pin.clinic,
@@ -216,6 +215,7 @@ class SaveTracker:
                 message.number,
                 keys,
                 self._lacks_shares(pin, message.declaration),
+                self._context.keys.take_new_domains(pin.clinic, candidates),
             ),
         )
 

@@ -1,0 +1,82 @@
+"""Outbound-only clinics send masked contributions to storage peers in three domains, with hourly rounds."""
+
+from collections import defaultdict
+
+import pytest
+
+from peermoe.data.links import Link
+from peermoe.enrolment.genesis import ModelSettings
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import FAULTS, open_network
+from tests.support.sweeps import mark_exhaustive
+
+DOMAINS = ("north", "south", "west")
+CLINIC_COUNT = 12
+LINKS = [Link(1000, 1000, True, DOMAINS[index % 3], "storage") for index in range(6)] + [
+    Link(20, 100, False, DOMAINS[index % 3]) for index in range(CLINIC_COUNT)
+]
+
+
+def kill_domain(network, domain="west"):
+    nodes = [node for node in network.clinics.values() if node.config.domain == domain]
+    for node in nodes:
+        node.stop_process()
+    return [node.name for node in nodes]
+
+
+def kill_coordinators_domain(network):
+    find_active(network).stop_process()
+    return kill_domain(network, "north")
+
+
+DOMAIN_FAULTS = {
+    "domain-killed-in-saves": (kill_domain, 0.5),
+    "domain-killed-in-merges": (kill_domain, None),
+    "coordinators-domain-killed": (kill_coordinators_domain, 0.5),
+    "two-holders-paused": FAULTS["two-holders-paused"],
+}
+
+
+def run_faulty_round(seed, fault, used_count=4):
+    """Return the times of a usual round, the faulty one and the next. No domain ever gets two key shares."""
+    options = {"expert_count": 4, "used_expert_count": used_count, "experts_per_round": used_count}
+    settings = ModelSettings(model="synthetic", expert_bytes=4096, masking=True, options=options)
+    checked_ids = set()
+
+    def check_shares():
+        for chain in (
+            active.service.get_core().view.state.lineages.values() if (active := find_active(network)) else ()
+        ):
+            for identity, pending in chain.pending.items():
+                indices = defaultdict(set)
+                for name, index in pending.list_share_indices().items():
+                    indices[network.clinics[name].config.domain].add(index)
+                assert all(len(item) == 1 for item in indices.values()), pending
+                checked_ids.add(identity)
+
+    with open_network(seed, CLINIC_COUNT, links=LINKS, settings=settings) as network:
+        network.inject_faults, times = check_shares, []
+        for arguments in ((), DOMAIN_FAULTS[fault], ()):
+            times.append(network.run_round(*arguments))
+            network.advance_time(30)
+        view = find_active(network).service.get_core().view
+        assert not (view.list_lost() or view.list_under_replicated())
+    assert len(checked_ids) > 4 * CLINIC_COUNT
+    return times
+
+
+@pytest.mark.parametrize(
+    "fault",
+    mark_exhaustive(
+        [name for name in DOMAIN_FAULTS if "domain" in name], excluding=["domain-killed-in-saves"]
+    ),
+)
+def test_fault_adds_little_and_no_domain_gets_two_key_shares(fault):
+    usual, faulty, following = run_faulty_round(0, fault)
+    assert faulty.p99_s < usual.p99_s + (4 if "coordinator" in fault else 1.5)
+    assert usual.inclusion == faulty.inclusion == following.inclusion == 1
+
+
+@pytest.mark.parametrize(("seed", "used_count"), [(1, 2), (5, 4)])
+def test_author_that_masks_again_in_a_retry_keeps_the_domains_apart(seed, used_count):
+    assert run_faulty_round(seed, "two-holders-paused", used_count)[1].closed_s < 8
