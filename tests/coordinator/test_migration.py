@@ -71,6 +71,7 @@ def test_roots_that_never_finish_are_tried_once_before_each_round(has_answer):
         cohort.context.fleet.now += 1
         tracker.advance_attempts()
     cohort.take_messages()
+    assert bool(cohort.context.fleet.problem_counts["merge_failed"]) == has_answer
     assert start_migration(cohort, tracker)[1] == {}
     run_round(cohort.state)
     assert len(complete_plans(cohort, *start_migration(cohort, tracker))) == 1

@@ -159,11 +159,6 @@ class Holdings:
         reports = map(self._versions[expert].__getitem__, self._version_pins.get((expert, digest), ()))
         return set[str]().union(*reports)
 
-    def find_blob_size(self, expert: int, digest: str) -> int:
-        """Return the size that a holder of a version's blob has reported, or 0."""
-        pins = self._version_pins.get((expert, digest), ())
-        return max((self._versions[expert][pin].size for pin in pins), default=0)
-
     def release_changed_pins(self) -> None:
         self.release_obsolete_pins(*sorted(self.changed_experts))
         self.changed_experts.clear()

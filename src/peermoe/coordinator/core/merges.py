@@ -263,9 +263,13 @@ class MergeTracker:
         fleet, merge = self._context.fleet, self._find_merge(attempt)
         if message.reason.startswith("disk_full"):
             fleet.record_refused_plan(clinic)
+        # A plan without terms is a migration's.
+        if merge or not attempt.terms:
+            fleet.record_problem(
+                fleet.members[clinic], self._state.round_number, "merge_failed", message.reason
+            )
         if merge is None:
             return
-        fleet.record_problem(fleet.members[clinic], self._state.round_number, "merge_failed", message.reason)
         if (unavailable := message.unavailable_contribution) and not self._replan_for_lost_holders(merge):
             merge.unavailable_counts[unavailable] += 1
             # Fewer roots may be the ones that are cut off.

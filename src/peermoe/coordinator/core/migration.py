@@ -95,7 +95,8 @@ class MigrationTracker:
     def _find_terms(self, expert: int, inputs: MergeInputs) -> list[ReleasedTerm] | None:
         context, terms = self._context, []
         for kind, digest, coefficient in list_public_terms(inputs):
-            size = context.holdings.find_blob_size(expert, digest) or context.codec.layout.file_size
+            # Only a weights file has no recorded size.
+            size = self._state.get_blob_table(expert).blobs[digest].size or context.codec.layout.file_size
             if not (source := find_source(context, expert, digest, size)):
                 return None
             terms.append(ReleasedTerm(kind, Term("", digest, size, coefficient, source.holders)))
