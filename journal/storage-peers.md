@@ -7,7 +7,7 @@ every expert, was awaited in each round, and raised the byte allowance.
 |---|---|---|
 | A node type of its own? | The clinic's node with `role = "storage"`. The coordinator's outbox drops heads, rounds and promotions for it. | A second assembly of holder, root, relay and witness, which every change to those would have to follow. |
 | A root needs version 0 to compute a digest. Whence? | The packaged models derive it from the spec, without their encoder or extra. A PyTorch model's already spreads through peers. | Uploading it from clinics: 1.3 GB for each storage peer with 20 MB experts (calculated). A seeded custom model therefore still needs its factory. |
-| Its connections cost server bytes. Who pays? | It has a clinic's token bucket, and the round's grant shrinks by what that bucket can gain and hold. | No bucket: it could not pay for its first handshake. |
+| Its connections cost server bytes. Who pays? | It has a quarter of a clinic's token bucket, and the round's grant shrinks by what that can gain and hold. | No bucket: it could not pay for its first handshake. A whole one: three storage peers left nine clinics with the built-in model no grant at all (calculated). |
 | How is it kept from being a merging server? | `join` and every start refuse a coordinator's host, by name and by resolved address. | A check at the coordinator, which cannot tell its own public addresses. |
 
 **One key share a domain.** Spreading the first three candidates was not enough: a substitute repeats the first share, and was in any domain. My first fix ordered the candidates at the

@@ -22,7 +22,7 @@ class DomainSchedule(SystemSchedule):
     CLINIC_COUNTS, INBOUND_COUNT = (6, 9), 9
 
     def __init__(self, seed, directory):
-        super().__init__(seed, directory)
+        super().__init__(seed, directory, variant=("masked", "dense")[seed % 2])
         nodes = sorted(self.clinics.values(), key=lambda node: not node.config.witness)
         for index, node in enumerate(nodes):
             node.config = replace(node.config, domain=DOMAINS[index % 3])
@@ -88,9 +88,23 @@ class DomainSchedule(SystemSchedule):
         return f"{domain} for {downtime_s:.2f} s, with old disks at {[node.name for node in old_nodes]}"
 
     def advance_time(self, duration_s):
+        # A rollback would make a head of a released blob whose third holder of record is still the lost disk.
+        pending_loss, self._loss = self._loss, None
         super().advance_time(duration_s)
+        self._loss = pending_loss
+        if pending_loss and pending_loss[1]() and self._do_released_holders_exist():
+            super().advance_time(0)
         while self._lost_nodes and not self._loss:
             self._lost_nodes.pop().is_unrepaired = False
+
+    def _do_released_holders_exist(self):
+        digests = durability.list_required_digests(self)
+        return all(
+            any(pin.digest == digest for pin in self.clinics[name].pins)
+            for (_, digest), holders in self.oracle.blob_holders.items()
+            if digest in digests
+            for name in holders
+        )
 
     def _has_rejoined(self, node, before):
         after = node.get_witness_reply()

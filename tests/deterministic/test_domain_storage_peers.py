@@ -1,6 +1,6 @@
 """Outbound-only clinics send masked contributions to storage peers in three domains, with hourly rounds."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -80,3 +80,29 @@ def test_fault_adds_little_and_no_domain_gets_two_key_shares(fault):
 @pytest.mark.parametrize(("seed", "used_count"), [(1, 2), (5, 4)])
 def test_author_that_masks_again_in_a_retry_keeps_the_domains_apart(seed, used_count):
     assert run_faulty_round(seed, "two-holders-paused", used_count)[1].closed_s < 8
+
+
+def test_storage_peers_in_a_restart_loop_stay_within_the_clinics_allowance():
+    clinic_bytes, interval_s, links = 400e3, 60.0, LINKS[:3] + LINKS[6:12]
+    options = {"expert_count": 2, "used_expert_count": 2, "experts_per_round": 2}
+    settings = ModelSettings(model="synthetic", expert_bytes=4096, options=options)
+    with open_network(0, 6, 2, interval_s, clinic_bytes, links=links, settings=settings) as network:
+        coordinator = find_active(network).service
+        peers = [node for node in network.clinics.values() if node.config.role == "storage"]
+        limiters = [node.service.endpoint.link.limiter for node in network.clinics.values()]
+        bucket_bytes = sum(limiter._capacity + limiter.refill_rate * limiter.period_s for limiter in limiters)
+        assert coordinator.get_core().view.allowance_bytes == 6 * clinic_bytes
+        assert bucket_bytes + coordinator.limiter.grant_bytes < 6 * clinic_bytes
+
+        byte_counts = Counter()
+
+        def count_bytes(names, byte_count):
+            if any(node.name in names for node in network.coordinators):
+                byte_counts[coordinator.progress.round] += byte_count
+
+        network.world.count_bytes = count_bytes
+        for _ in range(40):
+            peers[0].start_process(peers[0].stop_process())
+            network.advance_time(4)
+        assert len(byte_counts) >= 3
+        assert max(byte_counts.values()) < 6 * clinic_bytes

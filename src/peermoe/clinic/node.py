@@ -51,6 +51,7 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, BoundsRecorder, VersionBounds
 from peermoe.transport import tls
+from peermoe.transport.allowance import STORAGE_SCALE
 from peermoe.transport.connection import Connection, Response
 from peermoe.transport.endpoint import Endpoint, Peer
 from peermoe.transport.limiter import ByteLimiter
@@ -98,7 +99,9 @@ class ClinicNode:
             config.source_host,
             streams=environment.network,
             limiter=ByteLimiter(
-                create_allowance(genesis, period.period_s),
+                create_allowance(genesis, period.period_s)._replace(
+                    bucket_scale=STORAGE_SCALE if config.role == "storage" else 1.0
+                ),
                 is_clinic=True,
                 certificate_age_s=abs(environment.get_wall_time() - enrolled_at),
             ),

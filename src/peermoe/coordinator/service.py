@@ -409,10 +409,12 @@ class CoordinatorService:
             )
 
     def _update_limiter(self) -> None:
-        clinic_count = self.config.rounds.minimum_clinics
+        clinic_count, storage_count = self.config.rounds.minimum_clinics, 0
         with contextlib.suppress(RefusalError):
-            clinic_count = max(len(self.ledger.get_known_state().joined_sequences), clinic_count)
-        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count)
+            state = self.ledger.get_known_state()
+            storage_count = len(state.domains.storage_peers)
+            clinic_count = max(len(state.joined_sequences) - storage_count, clinic_count)
+        self.limiter.set_fleet_size(clinic_count, 1 + self.ledger.standby_count, storage_count)
         if self._epoch:
             self.limiter.set_period(self._epoch[0].view.period_s)
 

@@ -22,6 +22,8 @@ WRITE_BYTES: Final = 22 + 2 * 52
 PROBE_BYTES: Final = 2 * (HEADER.size + WRITE_BYTES)
 
 EPOCH_SHARE: Final = 0.035
+# A storage peer's bucket relative to a clinic's. It adds no allowance, so each round's grant pays for it.
+STORAGE_SCALE: Final = 0.25
 # With less in bytes a second, the refill alone would need over a minute after a restart of all nodes.
 _MIN_FAST_RATE: Final = 1600
 # At this many a probe, those of a witness's host, which has the most connections, take 28% of its refill.
@@ -52,6 +54,7 @@ class Allowance(NamedTuple):
     clinic_bytes: float
     period_s: float
     slow_shares: Shares = TIGHT_SHARES
+    bucket_scale: float = 1.0
 
     @property
     def shares(self) -> Shares:
@@ -60,7 +63,7 @@ class Allowance(NamedTuple):
     @property
     def refill_rate(self) -> float:
         """Of one clinic, in bytes a second."""
-        return self.shares.refill * self.clinic_bytes / self.period_s
+        return self.bucket_scale * self.shares.refill * self.clinic_bytes / self.period_s
 
     @property
     def idle_probe_s(self) -> float:

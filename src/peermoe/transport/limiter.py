@@ -19,6 +19,7 @@ from peermoe.transport.allowance import (
     HANDSHAKE_BYTES,
     PROBE_BYTES,
     RECONNECTION_BYTES,
+    STORAGE_SCALE,
     WRITE_BYTES,
     Allowance,
 )
@@ -74,6 +75,7 @@ class ByteLimiter:
         self._loop = asyncio.get_running_loop()
         self._level = self._round_level = self._round_capacity = 0.0
         self._clinic_count = self._coordinator_count = 1
+        self._storage_count = 0
         self._set_allowance(allowance)
         self._refilled_at = self._loop.time()
         self._issued_at = self._refilled_at - certificate_age_s
@@ -94,7 +96,12 @@ class ByteLimiter:
 
     @property
     def grant_bytes(self) -> float:
-        return self.allowance.shares.round * self._clinic_count * self.allowance.clinic_bytes
+        """It pays for what the storage peers' buckets gain and hold, unless they outnumber the clinics."""
+        shares = self.allowance.shares
+        storage_share = (
+            STORAGE_SCALE * (shares.refill + shares.clinics) * min(self._storage_count, self._clinic_count)
+        )
+        return (shares.round * self._clinic_count - storage_share) * self.allowance.clinic_bytes
 
     @property
     def reconnection_s(self) -> float:
@@ -134,7 +141,8 @@ class ByteLimiter:
             self._set_allowance(self.allowance._replace(period_s=period_s))
             self._schedule_dispatch()
 
-    def set_fleet_size(self, clinic_count: int, coordinator_count: int) -> None:
+    def set_fleet_size(self, clinic_count: int, coordinator_count: int, storage_count: int = 0) -> None:
+        self._storage_count = storage_count
         self._clinic_count, self._coordinator_count = max(clinic_count, 1), coordinator_count
         self._set_allowance(self.allowance)
         if self._refillable and self._needs_refill():
@@ -251,7 +259,7 @@ class ByteLimiter:
         self.allowance, shares = allowance, allowance.shares
         self.refill_rate, self.idle_probe_s = allowance.refill_rate, allowance.idle_probe_s
         if self.is_clinic:
-            share, max_reserve = shares.clinics, _MAX_RESERVE_BYTES
+            share, max_reserve = allowance.bucket_scale * shares.clinics, _MAX_RESERVE_BYTES
         else:
             share = shares.coordinators * self._clinic_count / self._coordinator_count
             max_reserve = self._clinic_count * _MAX_COORDINATOR_RESERVE_BYTES
