@@ -13,13 +13,13 @@ from tests.faults.cluster import TIMEOUT_S
 from tests.faults.scripted_model import TENSOR_NAME, create_tracer
 from tests.support.commands import wait_until
 
-ENCODING = "coordinates"
+ENCODING = "lowrank"
 
 
 @pytest.fixture
 def start_masked_cluster(start_tracer_cluster):
     def start_cluster(**options):
-        return start_tracer_cluster("--masking", encoding=ENCODING, expert_bytes=128 << 10, **options)
+        return start_tracer_cluster(encoding=ENCODING, expert_bytes=128 << 10, **options)
 
     return start_cluster
 

@@ -80,7 +80,7 @@ MaskingOption = Annotated[
     typer.Option(
         "--masking/--no-masking",
         help="Without masks, holders can read single updates, and a merge needs only one author.",
-        show_default="no-masking",
+        show_default="masking",
     ),
 ]
 SeedOption = Annotated[

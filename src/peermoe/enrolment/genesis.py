@@ -33,7 +33,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     options: dict[str, float | int | str | bool] = {}
     encoding: str = DEFAULT_ENCODING
-    masking: bool = False
+    masking: bool = True
     vocabulary: Vocabulary | None = None
     # The free text first. A local cluster from before 0.3.0 has stored only names.
     columns: tuple[Column | str, ...] = ()

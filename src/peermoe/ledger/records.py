@@ -90,8 +90,8 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
 
     @property
     def is_masked(self) -> bool:
-        """Whether trainers mask their contributions."""
-        return self.masking is True and self.encoding == LOW_RANK
+        """Whether trainers mask their contributions. Dense encodings have no integers to mask."""
+        return self.masking is not False and self.encoding == LOW_RANK
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
