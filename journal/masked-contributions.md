@@ -46,7 +46,14 @@ costs no further stream, and saves a quarter of the bytes. The sum of what was s
 | **24; 11** | 1.31 MB | 0.35 to 0.37% | 0.0%, 0.2%, 1.2% |
 | 32; 15 | 1.74 MB | 0.02% | 0.0%, 0.0%, 0.1% |
 
-ACCURACY
+Both widths were also run on real clusters, by changing three constants: the built-in model, `skew`, 16 clinics, accuracy in round 30, seeds 1 to 3.
+
+| 24 bits | 16 bits, 6 of the peak | `--no-masking` |
+|---|---|---|
+| 63.4, 71.6, 70.1 | 63.3, 71.7, 70.0 | 63.3, 72.3, 70.9 |
+
+So this model tolerates 11% of noise, which was a surprise, and the half point that masks cost is not rounding: experts with fewer than three authors are not trained. 24 bits are the default anyway.
+They fit the budget, keep the ledger's weights near the merge rule's in large groups, and leave the norm check room. The other models' accuracy with 16 bits was not measured.
 
 ## The norm check
 
@@ -60,6 +67,24 @@ ACCURACY
 The projection is seeded by the blob's hash, which the coordinator never has, so the 32 numbers show it only the norm. An honest norm was raised in none of 3,000 trials. A norm that was declared
 2.5 times too small was recorded as 0.65 of the truth. Values of 2^31 in a 2 x 2 block wrap to zero in all 32 projections with a probability of about 1 in 1,000 (calculated), which
 modified software can search for. The opened sum's bound limits that, and 64 projections would double the coordinator's bytes for the reports.
+
+## A paused holder
+
+Seconds from the end of training until the merge commits, with four authors and five inbound clinics on one loaded machine, three trials each. The holder is paused before the uploads.
+
+| Expert | Masks | No pause | One holder paused |
+|---|---|---|---|
+| 128 KiB | On | 0.08 to 0.10 | 0.42 to 0.44 |
+| | Off | 0.06 to 0.07 | 0.08 to 0.41 |
+| 1 MiB | On | 0.20 to 0.23 | 0.88 to 1.27 |
+| | Off | 0.09 to 0.10 | 1.09 |
+
+With failure domains, the substitute's share may be in the wrong domain. The author then masks and uploads again.
+
+## Faults found in review
+
+- Only responders checked the authorisation. A holder could ask another holder, or the author, to *open* a node of one term, and get it back without that peer's masks.
+- The substitute has the first holder's share. If only those two stored the blob, the upload counted as a success and was repeated for good.
 
 ## CPU time
 

@@ -13,7 +13,8 @@ from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
 
 STANDBY = "standby"
-SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "used_expert_count=3")
+# Every clinic trains the same expert, because a masked merge needs three authors.
+SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "hot_clinic_fraction=1")
 
 
 class Deployment(NodeApis):
