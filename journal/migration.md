@@ -35,3 +35,4 @@ The tests were written by a model.
 
 **Cost.** The step of that version is the whole float32 expert, once. Later steps hold only coordinates. With 12 experts of 20 MB on 5 holders (one run each,
 shared machine), all at once took 7.7 s and up to 855 MB a root. Two at a time, which is kept, took 12.1 s and 655 MB.
+With 4 such experts, a root then wrote 50 to 71 MB a round, because each package has the dense snapshot; 10 MB once the store shared it.
