@@ -161,5 +161,6 @@ def test_the_coordinators_core_has_one_entry_and_reading_it_has_no_effect():
 
 def test_only_the_mutations_patch_code_in_the_deterministic_simulation():
     for path in (ROOT_DIRECTORY / "tests" / "deterministic").glob("*.py"):
-        if path.name != "mutations.py":
+        # privacy.py only observes: each of its wrappers returns the original's result.
+        if path.name not in ("mutations.py", "privacy.py"):
             assert not re.search(r"mock|monkeypatch|setattr", path.read_text()), path

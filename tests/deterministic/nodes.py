@@ -129,7 +129,9 @@ class Clinic(Node):
         return self.service.context.store.pins
 
     def copy_disk(self):
-        return super().copy_disk() | {"blob_files": [path.name for path in self._blob_directory.iterdir()]}
+        """A restored blob is one file, without separate parts."""
+        names = [path.name for path in self._blob_directory.iterdir() if not path.suffix]
+        return super().copy_disk() | {"blob_files": names}
 
     def start_process(self, images, downtime_s=0.0):
         shutil.rmtree(self._blob_directory)

@@ -6,6 +6,7 @@ from collections.abc import Coroutine
 
 import msgspec
 
+from peermoe.blobs.blob_files import BlobFiles
 from peermoe.clinic.node import ClinicNode
 from peermoe.protocol.control import Heads, Release, SumMasks
 from peermoe.transport.tls import COORDINATOR_ROLE
@@ -13,6 +14,10 @@ from tests.deterministic import durability
 
 # A correct network never logs these codes, whatever crashes.
 _FORBIDDEN_CODES = ("step_rejected", "invalid_shared_sum")
+
+
+def read_blob_file(directory, digest, size):
+    return BlobFiles(next(directory.glob(f"*/blobs/{digest}")).parent).read_blob(digest, size)
 
 
 class Observer:
@@ -30,11 +35,13 @@ class Observer:
         # (clinic, expert) -> the channel of its process, and the version that `check_versions` last saw there
         self._read_versions = {}
 
-    def record_blob(self, digest, content):
+    def record_blob(self, digest, size, content):
         """`content` is None if the blob is a file."""
         if digest not in self._schedule.blobs:
-            paths = self._schedule.directory.glob(f"*/blobs/{digest}")
-            self._schedule.blobs[digest] = next(paths).read_bytes() if content is None else bytes(content)
+            directory = self._schedule.directory
+            self._schedule.blobs[digest] = (
+                read_blob_file(directory, digest, size) if content is None else content
+            )
 
     def get_blob(self, digest):
         return self._schedule.blobs[digest]

@@ -133,10 +133,10 @@ class SimulatedEnvironment(Environment):
         prepare_database(database, path, schema, is_durable, check)
         if path.name == "blobs.sqlite":
             # The oracle needs a blob's content after every holder has released it.
-            database.create_function("record_blob", 2, self._observer.record_blob)
+            database.create_function("record_blob", 3, self._observer.record_blob)
             database.execute(
                 "CREATE TEMP TRIGGER record AFTER INSERT ON blobs "
-                "BEGIN SELECT record_blob(new.digest, new.content); END"
+                "BEGIN SELECT record_blob(new.digest, new.size, new.content); END"
             )
         return database
 
