@@ -28,4 +28,7 @@ select it anyway, then its users, then any trainer, and one more for each round 
 A cohort can be too small only after revocations or changed notes, because splits and moves are limited. Moving its leftover to another lineage would apply it to a
 base that is not an ancestor (P4). So the cohort borrows users from the largest one until the leftover is merged, and is dissolved otherwise.
 
+A batch has one basis. So no merge folds while a leftover exists, and no masked contribution is saved while a merge folds. Replanning without the fold would keep that late work,
+but would run most merges of a large cohort twice.
+
 A contribution waits for good only if fewer than three clinics of the network can train its expert.

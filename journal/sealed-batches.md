@@ -45,3 +45,6 @@ the same clinic, so `key_share_assigned` commits before the share is sent. Befor
 
 A contribution is under-replicated unless every seed is in two failure domains, the author's included. So a wiped author is a deficit too, which it is not for
 an unmasked contribution.
+
+While only two of three domains can hold, the rule is waived, because the alternative is two shares in one domain. A random schedule then ended such an outage, saw no deficit, and destroyed
+the domain of the author and one holder. The waiver now follows the ledger's record of available domains, and each change of that record checks every masked contribution again.

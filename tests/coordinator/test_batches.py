@@ -24,9 +24,10 @@ from tests.ledger.builders import create_digest, create_genesis
 
 
 class MaskedNetwork(Driver):
-    def __init__(self, clinic_count=6, config=None, domains=()):
+    def __init__(self, clinic_count=6, config=None, domains=(), fold_interval=0):
         self.genesis = msgspec.structs.replace(create_genesis(masking=True), encoding="lowrank")
         self.records, self.messages = [], []
+        self.genesis = replace(self.genesis, model=replace(self.genesis.model, fold_interval=fold_interval))
         self.config, self.now = config or RoundConfig(interval_s=0), 0.0
         self.verifications, self.stalled_holders = [], set()
         self.names = [f"c{index}" for index in range(clinic_count)]
@@ -74,7 +75,7 @@ class MaskedNetwork(Driver):
         if key_holders is None:
             key_holders = [peer.name for peer in self.get_latest(control.Assignment)[author].holders[0]]
         declaration = control.Declaration(0, head.number, head.digest, create_digest((author, label)), 10)
-        masking = records.Masking(tuple(key_holders), 2.0**-12, 0)
+        masking = records.Masking(tuple(key_holders), 2.0**-12, head.generation)
         declaration = replace(declaration, masking=masking, norm=norm)
         pin = declaration.get_pin(author)
         self.reports[author][pin] = control.Held(pin, known_seeds=7)
@@ -176,6 +177,21 @@ def test_save_survives_the_loss_of_the_authors_domain():
     assert network.list_records(records.ContributionSaved)
 
 
+def test_save_without_a_domain_is_under_replicated_once_that_domain_is_reachable():
+    network = MaskedNetwork(domains="xxyyzz")
+    for name in ("c4", "c5"):
+        network.send_messages(name, control.Unreachable(tuple(network.names[:4])))
+    network.advance_time(1)
+    network.save_contributions(["c0"], ["c1", "c2"])
+    assert (network.state.domains.missing, network.view.list_under_replicated()) == ({"z"}, [])
+    for name in ("c4", "c5"):
+        network.send_messages(name, control.Unreachable(()))
+    network.advance_time(2)
+    assert network.view.list_under_replicated() == ["c0:0:0"]
+    (assigned,) = network.list_records(records.KeyShareAssigned)
+    assert (network.domains[assigned.clinic], assigned.share_index) == ("z", 2)
+
+
 def test_understated_norms_are_refused_and_status_names_their_author(network):
     for index, code in enumerate(["invalid_delta", "invalid_delta", "repeatedly_refused"]):
         declaration = network.declare_contribution("c0", HOLDERS, norm=0.001, label=index)
@@ -271,6 +287,30 @@ def test_outbound_author_supplies_a_share_when_a_holder_fails_during_the_merge(n
         network.report_blob("c5", control.Held(request.pin, size=900, known_seeds=get_share_seeds(2)))
     network.complete_merge()
     assert not network.state.lineages[0].pending
+
+
+def test_late_work_is_not_saved_on_bases_that_a_fold_replaces():
+    network = MaskedNetwork(fold_interval=1)
+    network.announce_experts(AUTHORS)
+    network.save_contributions(AUTHORS, HOLDERS)
+    late = network.declare_contribution("c3", ["c0", "c4", "c5"])
+    network.report_shares("c3", late, range(3))
+    network.complete_merge()
+    network.send_messages("c3", control.Declare(late, True, True))
+    assert network.state.get_head(0).generation == 1
+    assert network.get_latest(control.Refusal)["c3"].code == "stale_base"
+    assert len(network.list_records(records.ContributionSaved)) == 3
+
+
+def test_no_fold_strands_an_unsealed_contribution():
+    network = MaskedNetwork(fold_interval=1)
+    network.announce_experts(AUTHORS)
+    network.save_contributions(AUTHORS, HOLDERS)
+    network.start_coordinator()
+    network.save_contributions(["c3"], ["c0", "c4", "c5"])
+    network.announce_experts(AUTHORS)
+    network.complete_merge()
+    assert (network.state.get_head(0).generation, list(network.state.lineages[0].pending)) == (0, ["c3:0:0"])
 
 
 def test_hot_expert_is_opened_in_groups():

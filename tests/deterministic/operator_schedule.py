@@ -124,6 +124,7 @@ class OperatorSchedule(SystemSchedule):
             model="synthetic",
             expert_bytes=4 * (256**2 if self.variant.is_low_rank else 70),
             encoding=settings.encoding,
+            masking=True,
             options=options | {"shared_sample_size": 4, "row_count": 256 * self.variant.is_low_rank},
             seed=seed,
         )

@@ -19,6 +19,8 @@ from tests.deterministic.privacy import PrivacyOracle
 
 # Deltas are about 1e-3, so a missing or doubled one is far above this.
 _WEIGHT_TOLERANCE = 2e-6
+# The coordinates of an earlier generation are rounded to 8 bits, and leave no remainder.
+_FOLD_TOLERANCE = 5e-5
 
 
 def get_pin(saved):
@@ -349,7 +351,8 @@ class Oracle:
             values = coefficient * saved.masking.unit * self.privacy.contributions[saved.digest].values
             self._codec.get_layout(saved.expert).add_change(values, saved.masking.generation, error)
         peak = np.abs(error).max()
-        assert peak < _WEIGHT_TOLERANCE, f"P4: {record} is {peak} from its parent plus its contributions"
+        tolerance = _FOLD_TOLERANCE if self._genesis.model.fold_interval else _WEIGHT_TOLERANCE
+        assert peak < tolerance, f"P4: {record} is {peak} from its parent plus its contributions"
         self.counts["added_remainders"] += len(record.added_remainder_ids)
         self.counts["merged_contributions"] += len(record.contributions)
         self.counts["factored_steps"] += 0 < record.step_size < self._dense_size / 2

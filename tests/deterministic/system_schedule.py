@@ -120,6 +120,9 @@ class SystemSchedule:
             max_staleness=max_staleness,
             allowance_share=clinic_bytes / (2 * ModelLayout(settings.create_spec()).model_bytes),
         )
+        if self.variant.is_masked and self.variant.is_low_rank:
+            spec = msgspec.structs.replace(self.genesis.model, fold_interval=seed % 3)
+            self.genesis = msgspec.structs.replace(self.genesis, model=spec)
         self.matcher = RandomMatcher(generator, names, generator.choice((0.0, 0.5)))
         hosts = dict(zip(generator.sample(names, len(witnesses)), witnesses, strict=True))
         self.clinics = {

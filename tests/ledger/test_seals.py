@@ -45,10 +45,23 @@ def test_invalid_batch_is_rejected(state, fields, rule):
     assert_rejected(state, replace(SEAL, **fields), rule)
 
 
+def test_masked_contributions_stay_on_the_bases_of_the_head(state):
+    assert_rejected(
+        state, build_save(state, "d", masking=records.Masking(("a", "b"), 1.0, 1)), "generation 1"
+    )
+    state.apply_record(build_save(state, "d"))
+    assert_rejected(state, replace(build_merge(state, {"d:0:0": 1.0}), folds=True), "strand")
+    state.apply_record(SEAL)
+    state.apply_record(replace(build_merge(state, {"d:0:0": 1.0}), folds=True))
+    state.apply_record(build_merge(state, dict(zip(IDENTITIES, (0.25, 0.375, 0.5), strict=True))))
+
+
 def test_batch_has_one_basis_and_only_masked_terms(state):
     state.apply_record(build_save(state, "d"))
     assert_rejected(state, replace(SEAL, contribution_ids=("a:0:0", "b:0:0", "d:0:0")), "unmasked")
     state.apply_record(build_merge(state, {"d:0:0": 1.0}))
+    # Only the replacement of a lost head can change the bases under unsealed contributions.
+    state.get_head(0).generation = 1
     save_masked(state, "d", generation=1)
     assert_rejected(state, replace(SEAL, contribution_ids=("a:0:0", "b:0:0", "d:0:1")), "different bases")
 

@@ -31,6 +31,14 @@ def compute_batch_coefficients(batch: BatchSealed, pending: Mapping[str, Pending
     }
 
 
+def blocks_fold(pending: Mapping[str, Pending], generation: int) -> bool:
+    """Whether an unsealed contribution needs further authors on the bases of `generation`."""
+    return any(
+        item.record.masking and not item.batch and item.masking.generation == generation
+        for item in pending.values()
+    )
+
+
 def describe_masking_violation(masking: Masking | None, author: str, is_external: bool) -> str:
     """Return the rule that a new contribution's `masking` breaks, or an empty string."""
     if masking is None:

@@ -310,6 +310,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
             raise RefusalError("stale_base", f"{subject} is older than the oldest valid base, {oldest}")
         raise RefusalError("forked_base", f"{subject} is not an ancestor of lineage {lineage}")
 
+    def check_generation(self, lineage: int, masking: records.Masking | None) -> None:
+        """Raise RefusalError for a masked contribution whose bases no further author will use."""
+        if masking and masking.generation != (expected := self.get_head(lineage).generation):
+            message = f"the bases have generation {masking.generation}, but a fold has started {expected}"
+            raise RefusalError("stale_base", message)
+
     def apply_record(self, record: Record) -> int:
         """Apply `record` and return its sequence. Raises RuleViolationError."""
         match record:
@@ -566,6 +572,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_violation(seals.describe_masking_violation(record.masking, clinic, record.is_external), record)
         try:
             base = self.check_base(record.lineage, record.base_version, record.base_digest)
+            self.check_generation(record.lineage, record.masking)
         except RefusalError as error:
             raise RuleViolationError(f"{error}: {record}") from error
         if clinic in base.authors:
@@ -594,6 +601,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_rule(
             not merged_ids or self.domains.is_spread(record.holders), "the roots share a domain", record
         )
+        is_stranding = record.folds and seals.blocks_fold(chain.pending, parent.generation)
+        _check_rule(not is_stranding, "a fold would strand an unsealed contribution", record)
         _check_violation(seals.describe_merge_violation(record, chain.pending, chain.batches), record)
         is_merge = bool(merged_ids or record.added_remainder_ids) or record.expert == SHARED
         _check_rule(is_merge or record.digest == parent.digest, "an empty version changes the digest", record)

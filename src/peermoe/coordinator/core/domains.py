@@ -85,9 +85,8 @@ class FailureDomains:
         )
 
     def has_three_domains(self) -> bool:
-        """Whether at least three declared domains have a clinic that can hold."""
-        named = (names for domain, names in self._inbound_names.items() if domain)
-        return bool(self.declared) and sum(any(map(self._can_hold, names)) for names in named) >= 3
+        """Whether three declared domains can hold, as far as the ledger and status show."""
+        return len(self._outbox.state.domains.available) >= 3
 
     def count_domains(self, names: Iterable[str]) -> int:
         return len({self.declared.get(name) or (name,) for name in names})

@@ -58,7 +58,12 @@ class CoordinatorMachine:
         self._repairer = Repairer(self._context)
         self._surplus = SurplusCollector(self._context, self._repairer)
         self._effects: list[events.Effect] = []
-        self._saves = SaveTracker(self._context, self._effects.append, self._handle_decided_contribution)
+        self._saves = SaveTracker(
+            self._context,
+            self._effects.append,
+            self._handle_decided_contribution,
+            self._scheduler.merges.is_folding,
+        )
         self._repaired_at = now
         self._has_lost_holder = False
         self._shared_weights: events.SharedWeightsComputed | None = None

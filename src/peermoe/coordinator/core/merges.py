@@ -28,6 +28,7 @@ from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import MergedContribution, VersionCommitted
+from peermoe.ledger.seals import blocks_fold
 from peermoe.ledger.state import Version
 from peermoe.masking.shares import can_unmask
 from peermoe.model.aggregation import MIN_TERM_COUNT
@@ -101,6 +102,9 @@ class MergeTracker:
 
     def list_merging_lineages(self) -> set[int]:
         return self._merges.keys() | self._retries.keys() | self._awaiting_space.keys()
+
+    def is_folding(self, lineage: int) -> bool:
+        return lineage in self._merges and self._merges[lineage].plan.folds
 
     def has_mergeable_contributions(self, lineage: int) -> bool:
         return bool(self._list_mergeable_contributions(lineage, (), self._context.fleet.is_reachable))
@@ -191,7 +195,9 @@ class MergeTracker:
                 return
             remainders = find_remainders(context, chain.expert, head)
             root = plan_reduction(context, terms, roots, batches)
-            folds = self._is_fold_due(chain.expert, head, mergeable)
+            folds = self._is_fold_due(chain.expert, head, mergeable) and not blocks_fold(
+                chain.pending, head.generation
+            )
             plan = MergePlan(
                 chain.expert, parent, remainders.sources, root, lineage, head.number, folds=folds
             )

@@ -193,6 +193,9 @@ class ReplicaIndex:
         if (expert := getattr(record, "expert", None)) is None:
             if isinstance(record, _STRUCTURAL_RECORDS):
                 self._unscanned_experts.update(self._holders)
+            elif isinstance(record, records.DomainsAvailable) and self._state.genesis.is_masked:
+                # A contribution that was saved without a domain may need a key share there.
+                self._context.holdings.unchecked_clinics.update(self._fleet.inbound_names)
             return
         holders = getattr(record, "holders", ())
         self._holders[expert].update(holders)

@@ -57,6 +57,7 @@ class SaveTracker:
         context: Context,
         read_history: Callable[[ReadHistory], None],
         on_decided: Callable[[str, Declare, bool], None],
+        is_folding: Callable[[int], bool],
     ) -> None:
         """`on_decided(clinic, message, is_saved)` follows each save or refusal."""
         self._context = context
@@ -68,6 +69,7 @@ class SaveTracker:
         # The history reads of the declaration that `handle_history` is checking again.
         self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
         self._on_decided = on_decided
+        self._is_folding = is_folding
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
         # A history that ends before the last revocation would show a retired save as valid.
         self._revoked_sequence = 0
@@ -138,6 +140,11 @@ class SaveTracker:
         pin, declaration = reports.pin, message.declaration
         candidates, fleet = self._holdings.list_contribution_holders(pin), self._context.fleet
         if declaration.masking:
+            # The author repeats its declaration, which the fold's outcome then decides.
+            if self._is_folding(self._state.get_lineage(pin.clinic, pin.expert)):
+                return
+            # Status must show a missing domain before a save does without it.
+            fleet.domains.record_availability()
             keepers = list_keepers(reports, {pin.clinic, *candidates}.__contains__)
             is_protected = survives_one_failure(fleet, keepers)
             holders = choose_masked_holders(fleet, keepers, pin.clinic) if is_protected else ()
@@ -258,6 +265,7 @@ class SaveTracker:
             state.check_base(
                 state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
             )
+            state.check_generation(state.get_lineage(pin.clinic, pin.expert), declaration.masking)
             self._check_shared_version(declaration.shared_version)
             if violation := describe_masking_violation(
                 declaration.masking, pin.clinic, declaration.is_external
