@@ -228,3 +228,13 @@ def test_a_corrupt_package_is_refused_or_has_the_same_weights(merged_lineage, of
         assert "the blob" in str(error) or "the package" in str(error)
     else:
         np.testing.assert_array_equal(CODEC.layout.view_vector(weights), merged_lineage.weights)
+
+
+def test_the_first_fold_halves_an_unseeded_package_and_rounds_only_its_matrices():
+    lineage = Lineage(CODEC, is_seeded=False)
+    merged = lineage.merge_deltas([create_coordinates(0)], folds=True)
+    assert len(merged.package) < 2.1 * lineage.initial.size and len(merged.step) < 1.05 * LENGTH + 700
+    assert lineage.measure_lost_share() < 0.006
+    for name in ("omitted", "variance"):
+        elements = CODEC.layout.slices[name]
+        np.testing.assert_allclose(lineage.weights[elements], lineage.expected[elements], atol=1e-7, rtol=0)

@@ -14,7 +14,7 @@ from tests.blobs.test_store import open_store
 def entries():
     lineage = Lineage(CODEC, is_seeded=False)
     packages = [
-        lineage.merge_deltas([create_coordinates(seed)], folds=seed == 2).package for seed in range(5)
+        lineage.merge_deltas([create_coordinates(seed)], folds=seed % 2 == 0).package for seed in range(5)
     ]
     return [Entry(Pin(0, 0, compute_digest(data)), data, b"", list_stable_ranges(data)) for data in packages]
 

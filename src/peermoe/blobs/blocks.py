@@ -7,7 +7,15 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from peermoe.blobs.codec import BLOCK_LENGTH, HEADER, MAX_SUM_MAGNITUDE, Encoding, count_blocks, read_encoding
+from peermoe.blobs.codec import (
+    BLOCK_LENGTH,
+    FLOAT32,
+    HEADER,
+    MAX_SUM_MAGNITUDE,
+    Encoding,
+    count_blocks,
+    read_encoding,
+)
 from peermoe.model.protocol import Vector
 
 BlockMask = NDArray[np.bool_]
@@ -50,6 +58,10 @@ class Blocks(msgspec.Struct, frozen=True, array_like=True):
             last_block += blocks[count, : last_block.size]
         return indices
 
+    def decode_vector(self, length: int) -> Vector:
+        self.add_values(vector := np.zeros(length, np.float32))
+        return vector
+
     def read_range(self, elements: slice, element_count: int) -> Vector | None:
         """Return `elements` of float32 blocks, or None if they are all zero."""
         indices, block_range = self.list_indices(element_count), get_block_range(elements)
@@ -68,6 +80,9 @@ class Blocks(msgspec.Struct, frozen=True, array_like=True):
         padded = np.zeros((block_range.stop - block_range.start, BLOCK_LENGTH), np.float32)
         padded[indices] = blocks
         return padded.reshape(-1)[offset:stop]
+
+
+NO_BLOCKS: Final = Blocks(memoryview(b""), FLOAT32.encode_vector(np.empty(0, np.float32)))
 
 
 def encode_blocks(encoding: Encoding, vector: Vector, is_block_used: BlockMask | None = None) -> Blocks:

@@ -92,6 +92,13 @@ class CoordinateLayout:
         for name in self.shapes:
             self.add_tensor(name, vector, generation, tensors[name])
 
+    def extract_matrices(self, weights: Vector) -> Vector:
+        """Move the tensors that have a basis from the flat `weights` to a new vector."""
+        matrices = np.zeros_like(weights)
+        for elements in (self._weights.slices[name] for name in self.shapes if name in self._ranks):
+            matrices[elements], weights[elements] = weights[elements], 0
+        return matrices
+
     def _compute_gains(self, name: str) -> Matrix | np.float32:
         """Return the lengths of the basis vectors."""
         if name not in self._ranks:

@@ -4,8 +4,6 @@ A step has the whole coordinates, so it applies to every package with the same s
 own package. See docs/protocol.md.
 """
 
-import math
-import struct
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -14,43 +12,39 @@ from typing import Any, Final
 import msgspec
 import numpy as np
 
-from peermoe.blobs.blocks import Blocks, encode_blocks
+from peermoe.blobs.blocks import NO_BLOCKS, Blocks, encode_blocks
 from peermoe.blobs.codec import (
-    ENCODINGS,
     FLOAT32,
     LOW_RANK,
     Buffer,
-    count_blocks,
-    find_block_peaks,
     get_encoding,
-    pad_blocks,
 )
 from peermoe.blobs.coordinates import multiply_factors
 from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.released import Seed
-from peermoe.blobs.sections import FACTORED_SECTIONS, Generation, decode_message, encode_message, read_format
+from peermoe.blobs.sections import (
+    FACTORED_SECTIONS,
+    PACKAGE_HEADER,
+    PACKAGE_MAGIC,
+    Generation,
+    decode_message,
+    encode_message,
+    read_format,
+)
+from peermoe.blobs.sections import read_weights_digest as read_weights_digest
+from peermoe.blobs.snapshot import COARSE_ENCODING, FINE_ENCODING, Increment, Snapshot, SnapshotCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 from peermoe.model.basis import Basis, VersionTensors
 from peermoe.model.factors import FactoredMatrix, Factors, Matrix
 from peermoe.model.protocol import Vector
 
-_HEADER: Final = struct.Struct("<8sH32s")  # magic, format version, digest of the weights file
-# As the start of a weights file, it would be a header length of 5 x 10^18 bytes.
-_MAGIC: Final = b"PMOEPACK"
 _STEP_MAGIC: Final = b"PMOESTEP"
 _FORMAT_VERSION, _RELEASED_FORMAT_VERSION = 2, 1
-_COARSE, _FINE = ENCODINGS["int8"], ENCODINGS["int16"]
-# Folded coordinates are flattened once they exceed this many bytes for each weight.
-_MAX_FOLDED_BYTES: Final = 0.3
-# Up to this ratio of the flattened values to the new ones, int8 loses about 2.5% of the new ones' norm.
-_MAX_COARSE_RATIO: Final = 4
 # Writing a smaller part again costs less than a file of its own.
 _MIN_SHARED_BYTES: Final = 128 << 10
-_NO_BLOCKS: Final = encode_blocks(FLOAT32, np.empty(0, np.float32))
 
 InitialTensors = Mapping[str, Vector | FactoredMatrix]
-_Layer = tuple[Generation, Blocks]
 
 
 class _State(msgspec.Struct, frozen=True, array_like=True):
@@ -65,54 +59,33 @@ class _State(msgspec.Struct, frozen=True, array_like=True):
 
 class _Package(msgspec.Struct, frozen=True, array_like=True):
     state: _State
-    # An encoded `_Snapshot`, or nothing for seeded initial weights.
+    # An encoded `Snapshot`, or nothing for seeded initial weights.
     snapshot: memoryview
-
-
-class _Snapshot(msgspec.Struct, frozen=True, array_like=True):
-    """The sum of its fields."""
-
-    # A weights file or a package of format version 1, or nothing for seeded initial weights.
-    base: memoryview = msgspec.field(default_factory=lambda: memoryview(b""))
-    flattened: Blocks = _NO_BLOCKS
-    folded: tuple[_Layer, ...] = ()
-    # API deltas, as float32.
-    dense: Blocks = _NO_BLOCKS
 
 
 class _Step(msgspec.Struct, frozen=True, array_like=True):
     state: _State
     parent_snapshot_digest: str
-    # What it adds to the snapshot.
-    folded: tuple[_Layer, ...]
-    dense: Blocks
+    increment: Increment
 
 
-_INITIAL_PACKAGE: Final = _Package(_State("", 0, _NO_BLOCKS, _NO_BLOCKS), memoryview(b""))
+_INITIAL_PACKAGE: Final = _Package(_State("", 0, NO_BLOCKS, NO_BLOCKS), memoryview(b""))
 
 
 def keeps_snapshot(step: Buffer) -> bool:
     """Return whether `step` changes only the coordinates, so that the next one applies to its parent too."""
-    if not _has_header(step, _STEP_MAGIC):
-        return False
-    decoded = decode_message(_Step, step, _HEADER.size)
-    return not (decoded.folded or decoded.dense.edges)
+    return (
+        _has_header(step, _STEP_MAGIC) and decode_message(_Step, step, PACKAGE_HEADER.size).increment.is_empty
+    )
 
 
 def read_generation(package: Buffer) -> int:
-    return _unpack_package(package).state.generation if _has_header(package, _MAGIC) else 0
-
-
-def read_weights_digest(blob: Buffer) -> str | None:
-    """Return the digest of the weights that `blob` encodes, or None unless it has a package header."""
-    if len(blob) < _HEADER.size or blob[: len(_MAGIC)] != _MAGIC:
-        return None
-    return str(_HEADER.unpack_from(blob)[2].hex())
+    return _unpack_package(package).state.generation if _has_header(package, PACKAGE_MAGIC) else 0
 
 
 def list_stable_ranges(package: Buffer) -> list[slice]:
     """Return the large parts of the package's snapshot, which most merges leave unchanged."""
-    if not _has_header(package, _MAGIC):
+    if not _has_header(package, PACKAGE_MAGIC):
         return []
     try:
         snapshot = _unpack_snapshot(_unpack_package(package))
@@ -159,29 +132,26 @@ class PackageCodec:
         step = self._extract_step(expert, contents.state, total, remainders, folds)
         contents = self._apply_step(expert, contents, step)
         digest = compute_digest(weights := self._build_weights(expert, contents))
-        package = _pack_blob(_MAGIC, digest, contents)
+        package = _pack_blob(PACKAGE_MAGIC, digest, contents)
         # Without a snapshot, a package is no larger than a step, and needs no parent.
-        return (
-            package,
-            weights,
-            digest,
-            _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package,
-        )
+        step_blob = _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package
+        return package, weights, digest, step_blob
 
     @use_default_float_environment()
     def append_step(self, expert: int, package: Buffer, step: Buffer, digest: str) -> Buffer:
         """Return the package of the step's version, whose weights have `digest`."""
-        if _has_header(step, _MAGIC):
+        if _has_header(step, PACKAGE_MAGIC):
             return step
         if _has_header(step, _STEP_MAGIC):
-            parent, decoded = self._read_package(expert, package), decode_message(_Step, step, _HEADER.size)
-            return _pack_blob(_MAGIC, digest, self._apply_step(expert, parent, decoded))
+            parent = self._read_package(expert, package)
+            decoded = decode_message(_Step, step, PACKAGE_HEADER.size)
+            return _pack_blob(PACKAGE_MAGIC, digest, self._apply_step(expert, parent, decoded))
         if read_format(step, self.codec.layout.element_count) != FACTORED_SECTIONS:
             return self._add_to_weights(package, step)
-        is_initial = _has_header(package, _MAGIC) and _unpack_package(package) == _INITIAL_PACKAGE
+        is_initial = _has_header(package, PACKAGE_MAGIC) and _unpack_package(package) == _INITIAL_PACKAGE
         released = self.codec.get_released_decoder()
         child = released.append_step(self._get_seed(expert), None if is_initial else package, step)
-        return _HEADER.pack(_MAGIC, _RELEASED_FORMAT_VERSION, bytes.fromhex(digest)) + child
+        return PACKAGE_HEADER.pack(PACKAGE_MAGIC, _RELEASED_FORMAT_VERSION, bytes.fromhex(digest)) + child
 
     @use_default_float_environment()
     def materialise_weights(self, expert: int, package: Buffer) -> Buffer:
@@ -197,7 +167,7 @@ class PackageCodec:
 
     def create_initial_package(self, expert: int) -> Buffer:
         """Return a package of a seeded version 0. Its children are those of the weights file."""
-        return _pack_blob(_MAGIC, self._seeded_digests[expert], _INITIAL_PACKAGE)
+        return _pack_blob(PACKAGE_MAGIC, self._seeded_digests[expert], _INITIAL_PACKAGE)
 
     def view_tensors(self, expert: int, package: Buffer, initial: dict[str, Any]) -> VersionTensors | None:
         """Return the weights, to rounding, with each FactoredMatrix of `initial` still factored.
@@ -207,19 +177,19 @@ class PackageCodec:
         if not read_weights_digest(package):
             return None
         state, snapshot = (contents := self._read_package(expert, package)).state, _unpack_snapshot(contents)
-        if snapshot.flattened.edges or (snapshot.base and not read_weights_digest(snapshot.base)):
+        if snapshot.flattened.edges or not (snapshot.is_seeded or read_weights_digest(snapshot.base)):
             return None
         changes = self.codec.get_released_decoder().view_changes(snapshot.base) if snapshot.base else {}
         if changes is None:
             return None
         layout, weights = self.codec.get_layout(expert), self.codec.layout
         layers = [
-            (generation, _decode_blocks(blocks, layout.length))
+            (generation, blocks.decode_vector(layout.length))
             for generation, blocks in (*snapshot.folded, (state.generation, state.coordinates))
             if blocks.edges
         ]
         exact_layout = self.codec.exact_layout
-        buffers = exact_layout.split_vector(_decode_blocks(state.buffers, exact_layout.element_count))
+        buffers = exact_layout.split_vector(state.buffers.decode_vector(exact_layout.element_count))
         for name, tensor in initial.items():
             dense = snapshot.dense.read_range(weights.slices[name], weights.element_count)
             own_layers = layers if name in layout.shapes else []
@@ -237,11 +207,8 @@ class PackageCodec:
                 continue
             for generation, vector in own_layers:
                 layout.add_tensor(name, vector, generation, tensor)
-            for values in (
-                multiply_factors(change()) if callable(change) else change,
-                buffers.get(name),
-                dense,
-            ):
+            released = multiply_factors(change()) if callable(change) else change
+            for values in (released, buffers.get(name), dense):
                 if values is not None:
                     tensor += values.reshape(tensor.shape)
             tensor.flags.writeable = False
@@ -249,11 +216,11 @@ class PackageCodec:
 
     def _read_package(self, expert: int, package: Buffer) -> _Package:
         """Any other version becomes the base of a snapshot."""
-        if _has_header(package, _MAGIC):
+        if _has_header(package, PACKAGE_MAGIC):
             return _unpack_package(package)
         if not read_weights_digest(package) and compute_digest(package) == self._seeded_digests.get(expert):
             return _INITIAL_PACKAGE
-        return _attach_snapshot(_INITIAL_PACKAGE.state, _Snapshot(memoryview(package)))
+        return _attach_snapshot(_INITIAL_PACKAGE.state, Snapshot(False, memoryview(package)))
 
     def _extract_step(
         self, expert: int, state: _State, total: UpdateSum, remainders: Sequence[Buffer], folds: bool
@@ -267,17 +234,22 @@ class PackageCodec:
         if any(len(values) != length for values in total.coordinates.values()):
             raise ValueError(f"the sum does not have the {length} coordinates of expert {expert}")
         if is_trained or folds:
-            total.add_coordinates(generation, _decode_blocks(coordinates, length))
-            coordinates, generation = _NO_BLOCKS, generation + folds
+            total.add_coordinates(generation, coordinates.decode_vector(length))
+            coordinates, generation = NO_BLOCKS, generation + folds
         if is_trained and not folds:
-            coordinates = encode_blocks(_COARSE, total.coordinates[generation].astype(np.float32))
-            total.add_coordinates(generation, _decode_blocks(coordinates, length), -1.0)
+            coordinates = encode_blocks(COARSE_ENCODING, total.coordinates[generation].astype(np.float32))
+            total.add_coordinates(generation, coordinates.decode_vector(length), -1.0)
         folded = tuple(
-            (other, encode_blocks(_COARSE, total.coordinates.pop(other).astype(np.float32)))
+            (other, encode_blocks(COARSE_ENCODING, total.coordinates.pop(other).astype(np.float32)))
             for other in sorted(total.coordinates.keys() - {generation})
         )
+        flattened = NO_BLOCKS
+        if total.is_lossless:
+            flattened = encode_blocks(FINE_ENCODING, codec.get_layout(expert).extract_matrices(total.dense))
         # The first merge without API deltas adds all of their remainder, so that later steps are small.
-        encoding = FLOAT32 if total.is_lossless else get_encoding(LOW_RANK) if has_api_deltas else _FINE
+        encoding = (
+            FLOAT32 if total.is_lossless else get_encoding(LOW_RANK) if has_api_deltas else FINE_ENCODING
+        )
         dense = encode_blocks(encoding, total.dense, total.is_block_used)
         if has_api_deltas and not total.is_lossless:
             dense.add_values(total.dense, -1.0)
@@ -285,52 +257,24 @@ class PackageCodec:
             total.is_block_used[:], total.is_lossless = False, False
         state.buffers.add_values(total.exact)
         buffers, total.exact = encode_blocks(FLOAT32, total.exact), np.zeros_like(total.exact)
-        folded = tuple(layer for layer in folded if layer[1].edges)
-        return _Step(_State("", generation, coordinates, buffers), state.snapshot_digest, folded, dense)
+        increment = Increment(flattened, tuple(layer for layer in folded if layer[1].edges), dense)
+        return _Step(_State("", generation, coordinates, buffers), state.snapshot_digest, increment)
 
     def _apply_step(self, expert: int, parent: _Package, step: _Step) -> _Package:
         if (digest := parent.state.snapshot_digest) != step.parent_snapshot_digest:
             raise ValueError(f"the step needs the snapshot {step.parent_snapshot_digest!r}")
-        if not (step.folded or step.dense.edges):
+        if step.increment.is_empty:
             return _Package(msgspec.structs.replace(step.state, snapshot_digest=digest), parent.snapshot)
-        snapshot, element_count = _unpack_snapshot(parent), self.codec.layout.element_count
-        flattened, folded, dense = snapshot.flattened, snapshot.folded + step.folded, snapshot.dense
-        if step.dense.edges:
-            values = np.zeros(element_count, np.float32)
-            is_block_used = np.zeros(count_blocks(element_count), bool)
-            for blocks in (dense, step.dense):
-                is_block_used[blocks.add_values(values)] = True
-            dense = encode_blocks(FLOAT32, values, is_block_used)
-        if sum(len(blocks.values) for _, blocks in folded) > _MAX_FOLDED_BYTES * element_count:
-            flattened, folded = self._flatten_layers(expert, flattened, folded), ()
-        return _attach_snapshot(step.state, _Snapshot(snapshot.base, flattened, folded, dense))
-
-    def _flatten_layers(self, expert: int, flattened: Blocks, folded: Sequence[_Layer]) -> Blocks:
-        self._add_layers(expert, folded, values := np.zeros(self.codec.layout.element_count, np.float32))
-        new_peak_sum = math.fsum(find_block_peaks(pad_blocks(values)))
-        flattened.add_values(values)
-        is_coarse = math.fsum(find_block_peaks(pad_blocks(values))) <= _MAX_COARSE_RATIO * new_peak_sum
-        return encode_blocks(_COARSE if is_coarse else _FINE, values)
-
-    def _add_layers(self, expert: int, layers: Sequence[_Layer], weights: Vector) -> None:
-        layout = self.codec.get_layout(expert)
-        for generation, blocks in layers:
-            layout.add_change(_decode_blocks(blocks, layout.length), generation, weights)
+        snapshots = SnapshotCodec(self.codec, self._get_seed(expert))
+        return _attach_snapshot(step.state, snapshots.add_increment(_unpack_snapshot(parent), step.increment))
 
     def _build_weights(self, expert: int, contents: _Package) -> memoryview:
         codec, state, snapshot = self.codec, contents.state, _unpack_snapshot(contents)
         file, vector = codec.layout.allocate_file()
-        if not snapshot.base:
-            self._write_initial_weights(expert, vector)
-        elif read_weights_digest(snapshot.base):
-            codec.get_released_decoder().write_weights(self._get_seed(expert), snapshot.base, vector)
-        else:
-            vector[:] = codec.layout.view_checked_vector(snapshot.base)
-        snapshot.flattened.add_values(vector)
-        self._add_layers(expert, (*snapshot.folded, (state.generation, state.coordinates)), vector)
+        current = state.generation, state.coordinates
+        SnapshotCodec(codec, self._get_seed(expert)).write_weights(snapshot, current, vector)
         if state.buffers.edges:
-            codec.add_exact_tensors(vector, _decode_blocks(state.buffers, codec.exact_layout.element_count))
-        snapshot.dense.add_values(vector)
+            codec.add_exact_tensors(vector, state.buffers.decode_vector(codec.exact_layout.element_count))
         return file.toreadonly()
 
     def _add_to_weights(self, parent: Buffer, step: Buffer) -> memoryview:
@@ -355,7 +299,7 @@ class PackageCodec:
 
 
 def _has_header(blob: Buffer, magic: bytes) -> bool:
-    return len(blob) >= _HEADER.size and _HEADER.unpack_from(blob)[:2] == (magic, _FORMAT_VERSION)
+    return blob[: len(magic) + 2] == magic + _FORMAT_VERSION.to_bytes(2, "little")
 
 
 def _get_address(buffer: Buffer) -> int:
@@ -363,25 +307,20 @@ def _get_address(buffer: Buffer) -> int:
 
 
 def _pack_blob(magic: bytes, digest: str, message: _Package | _Step) -> memoryview:
-    return encode_message(_HEADER.pack(magic, _FORMAT_VERSION, bytes.fromhex(digest)), message)
+    return encode_message(PACKAGE_HEADER.pack(magic, _FORMAT_VERSION, bytes.fromhex(digest)), message)
 
 
 def _unpack_package(package: Buffer) -> _Package:
-    return decode_message(_Package, package, _HEADER.size)
+    return decode_message(_Package, package, PACKAGE_HEADER.size)
 
 
-def _unpack_snapshot(package: _Package) -> _Snapshot:
-    return decode_message(_Snapshot, package.snapshot, 0) if package.snapshot else _Snapshot()
+def _unpack_snapshot(package: _Package) -> Snapshot:
+    return decode_message(Snapshot, package.snapshot, 0) if package.snapshot else Snapshot()
 
 
-def _attach_snapshot(state: _State, snapshot: _Snapshot) -> _Package:
+def _attach_snapshot(state: _State, snapshot: Snapshot) -> _Package:
     encoded = encode_message(b"", snapshot)
     return _Package(msgspec.structs.replace(state, snapshot_digest=compute_digest(encoded)), encoded)
-
-
-def _decode_blocks(blocks: Blocks, length: int) -> Vector:
-    blocks.add_values(vector := np.zeros(length, np.float32))
-    return vector
 
 
 def _build_factors(basis: Basis, coordinates: Matrix) -> Factors:

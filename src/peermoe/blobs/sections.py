@@ -1,6 +1,7 @@
 """The blobs that are not one `Encoding` of the whole vector: a header, then a MessagePack array."""
 
 import math
+import struct
 from typing import Annotated, Final, TypeVar
 
 import msgspec
@@ -17,6 +18,10 @@ SECTIONS: Final = 2, 0
 CONTRIBUTION, SUM = (5, 16), (5, 64)
 # Only releases before 0.3.0 wrote these.
 FACTORED_SECTIONS, SPARSE = (3, 0), (4, 32)
+
+PACKAGE_HEADER: Final = struct.Struct("<8sH32s")  # magic, format version, digest of the weights file
+# As the start of a weights file, it would be a header length of 5 x 10^18 bytes.
+PACKAGE_MAGIC: Final = b"PMOEPACK"
 
 Generation = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
 
@@ -62,6 +67,13 @@ def read_format(blob: Buffer, element_count: int) -> Format | None:
         return None
     magic, version, bit_count, count = HEADER.unpack_from(blob)
     return (version, bit_count) if (magic, count) == (MAGIC, element_count) else None
+
+
+def read_weights_digest(blob: Buffer) -> str | None:
+    """Return the digest of the weights that `blob` encodes, or None unless it has a package header."""
+    if len(blob) < PACKAGE_HEADER.size or blob[: len(PACKAGE_MAGIC)] != PACKAGE_MAGIC:
+        return None
+    return str(PACKAGE_HEADER.unpack_from(blob)[2].hex())
 
 
 def encode_message(header: bytes, message: object) -> memoryview:

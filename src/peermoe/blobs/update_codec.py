@@ -60,7 +60,7 @@ class UpdateSum:
     exact: Vector
     # By generation. Each term is an integer times a power of two, so float64 adds them without rounding.
     coordinates: dict[int, NDArray[np.float64]] = field(default_factory=dict)
-    # Whether `dense` must enter the weights without rounding.
+    # Whether `dense` enters the weights without a remainder: matrices as int16, and the rest exactly.
     is_lossless: bool = False
 
     def add_coordinates(self, generation: int, values: NDArray[Any], factor: float = 1.0) -> None:
@@ -269,7 +269,7 @@ class UpdateCodec:
 
     @use_default_float_environment()
     def add_exact_values(self, total: UpdateSum, values: Vector) -> None:
-        """Add a flat change of the weights, which enters them in this merge without rounding."""
+        """Add a flat change of the weights, which enters them in this merge and leaves no remainder."""
         total.dense += values
         total.is_block_used[:], total.is_lossless = True, True
 
