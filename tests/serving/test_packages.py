@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
+from peermoe.model.deltas import find_bases
 from peermoe.model.neural.dense import compute_activations, compute_dense_deltas, compute_dense_logits
 from tests.serving.chains import Chains
 
@@ -32,7 +33,15 @@ def test_factored_tensors_predict_and_train_as_the_weights_through_snapshots_and
             results.append([logits.copy(), logits])
             activations, labels = compute_activations(inputs, tensors), np.arange(10) % 5
             compute_dense_deltas(
-                inputs, activations, labels, logits, tensors, np.eye(5, dtype="f"), 1e-6, 0.1
+                inputs,
+                activations,
+                labels,
+                logits,
+                tensors,
+                find_bases(chains.genesis.model, 0, tensors),
+                np.eye(5, dtype="f"),
+                1e-6,
+                0.1,
             )
         np.testing.assert_allclose(*results, rtol=1e-3, atol=1e-3)
         head = chains.advance_expert(store, 0)

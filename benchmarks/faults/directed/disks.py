@@ -144,14 +144,14 @@ def kill_every_node(network):
 
 @register_schedule()
 def damage_steps_of_running_clinic(network):
-    """Step files that are not applied yet are damaged or deleted while clients read the expert."""
+    """Step files are damaged or deleted while clients read the expert. A step may be a whole package."""
     directory, damaged_count = (
         Path(network.nodes[network.outbound_names[-1]].state_directory, "checkpoints"),
         0,
     )
     deadline = time.monotonic() + 8
     while time.monotonic() < deadline:
-        for path in directory.glob("*.step"):
+        for path in [*directory.glob("*.step"), *directory.glob("*.package")]:
             with suppress(FileNotFoundError), path.open("r+b") as file:
                 path.unlink() if damaged_count % 2 else file.write(bytes(64))
                 damaged_count += 1
