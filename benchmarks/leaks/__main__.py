@@ -1,10 +1,11 @@
 """Usage: python -m benchmarks.leaks {holder,attribution} DATA [options]
 
-DATA is `first/SCENARIO`, `second/SCENARIO` or BANKING77's directory.
+DATA is `first/SCENARIO`, `second/SCENARIO` BANKING77's directory, or a data directory.
 """
 
 import argparse
 import json
+from pathlib import Path
 
 import numpy as np
 from sklearn.ensemble import HistGradientBoostingClassifier
@@ -14,7 +15,9 @@ from sklearn.model_selection import GroupKFold, cross_val_predict
 from benchmarks.leaks.attribution import collect_evidence, measure_attribution
 from benchmarks.leaks.holder import Evidence, Holder
 from benchmarks.leaks.planting import PlantedWords, plant_words
+from benchmarks.leaks.views import VIEWS
 from benchmarks.neural_quality import load_dataset
+from benchmarks.real_notes import read_dataset
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
 from peermoe.simulation.network import Settings, SimulatedNetwork
@@ -49,12 +52,19 @@ def format_detection(evidence: Evidence, planted: PlantedWords) -> str:
 def report_holder(network: SimulatedNetwork, planted: PlantedWords, round_count: int) -> None:
     for _ in range(1, _FIRST_OBSERVED_ROUND):
         network.run_round()
-    holder = Holder(network, planted)
+    holder = Holder(network, planted, list(VIEWS))
     for observed_count in range(1, round_count + 1):
         holder.observe_round()
-        if observed_count in (1, round_count):
-            print(f"word, {observed_count} rounds: {format_detection(holder.get_word_evidence(), planted)}")
-            print(f"note, {observed_count} rounds: {format_detection(holder.get_note_evidence(), planted)}")
+        for view in VIEWS if observed_count in (1, round_count) else ():
+            for guess, evidence in (
+                ("word", holder.get_word_evidence(view)),
+                ("note", holder.get_note_evidence(view, uses_errors=False)),
+                ("note, with the model", holder.get_note_evidence(view, uses_errors=True)),
+            ):
+                print(
+                    f"{observed_count} rounds, {view}, {guess}: {format_detection(evidence, planted)}",
+                    flush=True,
+                )
 
 
 def report_attribution(network: SimulatedNetwork, planted: PlantedWords, round_count: int) -> None:
@@ -67,7 +77,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("view", choices=("holder", "attribution"))
     parser.add_argument("data")
-    parser.add_argument("--model", choices=("builtin", "neural"), default="builtin")
+    parser.add_argument("--model", choices=("builtin", "neural", "transformer"), default="builtin")
     parser.add_argument("--model-options", type=json.loads, default={}, help="a JSON object")
     parser.add_argument("--clinics", type=int, default=48)
     parser.add_argument("--words", type=int, default=8, help="planted words per clinic")
@@ -76,8 +86,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=211)
     arguments = parser.parse_args()
 
-    dataset = load_dataset(arguments.data, arguments.clinics, arguments.seed)
-    planted = plant_words(dataset.clinics, arguments.words, arguments.seed)
+    if any(Path(arguments.data).glob("*/train.csv")):
+        dataset = read_dataset(Path(arguments.data))
+    else:
+        dataset = load_dataset(arguments.data, arguments.clinics, arguments.seed)
+    planted = plant_words(dataset.clinics[: arguments.clinics], arguments.words, arguments.seed)
     expert_bytes = _NEURAL_EXPERT_BYTES if arguments.model == "neural" else None
     spec = registry.create_spec(
         arguments.model, dataset.labels, expert_bytes, options=arguments.model_options

@@ -1,18 +1,20 @@
-"""Evidence, in a clinic's expert updates, for a guessed word and for a guessed whole note."""
+"""Evidence, in a view of a clinic's expert updates, for a guessed word and for a guessed whole note."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 from unittest import mock
 
 import numpy as np
 
 from benchmarks.leaks.planting import PlantedWords, append_word, route_texts
+from benchmarks.leaks.views import VIEWS
 from peermoe.model.builtin.layers import create_expert_design
 from peermoe.model.builtin.local_update import TrainingBatch, compute_linear_deltas
 from peermoe.model.builtin.notes import RoutedNotes
 from peermoe.model.builtin.spec import GENERAL_EXPERT, read_options
 from peermoe.model.protocol import Tensors
+from peermoe.model.transformer.options import TERM_WEIGHTS
 from peermoe.simulation.network import SimulatedNetwork
 
 _GUESSED_NOTE_COUNT = 20
@@ -28,6 +30,7 @@ class Evidence(NamedTuple):
 
 
 class _Update(NamedTuple):
+    view: str
     clinic_index: int
     expert: int
     weights: Tensors
@@ -38,8 +41,12 @@ class _Update(NamedTuple):
 class Holder:
     """Holds every contribution of every clinic, which is more than any real node does."""
 
-    def __init__(self, network: SimulatedNetwork, planted: PlantedWords) -> None:
-        self._network, self._planted = network, planted
+    def __init__(
+        self, network: SimulatedNetwork, planted: PlantedWords, views: Sequence[str] = ("unmasked",)
+    ) -> None:
+        self._network, self._planted, self._views = network, planted, views
+        # It has the public weights, and no clinic's personal parts.
+        self._observer = network.model.create_trainer("observer")
         # Per clinic: as many test notes as training notes, and their labels.
         self._guesses = []
         for clinic in planted.clinics:
@@ -52,30 +59,58 @@ class Holder:
             self._guesses.append(
                 (texts, np.append(clinic.train_labels[rows], clinic.test_labels[: len(rows)]))
             )
-        # clinic index -> expert -> the statistics of each update
-        self._word_statistics = defaultdict(lambda: defaultdict(list))
-        self._note_statistics = defaultdict(lambda: defaultdict(list))
+        # view -> clinic index -> expert -> the statistics of each update
+        self._word_statistics, self._note_statistics = (
+            {view: defaultdict(lambda: defaultdict(list)) for view in views} for _ in range(2)
+        )
+        # Per clinic: the public model's error on each guess, in the last round.
+        self._errors: list[np.ndarray] = []
 
     def observe_round(self) -> None:
         """Run one round of the network."""
         network, words = self._network, route_texts(self._network, self._planted.words)
         directions = self._compute_word_directions() if hasattr(words, "inputs") else None
         notes = [route_texts(network, texts) for texts, _ in self._guesses]
+        shared, experts = network.shared, network.export_experts()
         residuals = [
-            np.eye(len(network.model.spec.labels))[labels] - network.predict_texts(clinic.name, texts)
-            for clinic, (texts, labels) in zip(self._planted.clinics, self._guesses, strict=True)
+            np.eye(len(network.model.spec.labels))[labels] - self._predict_texts(texts, shared, experts)
+            for texts, labels in self._guesses
         ]
+        self._errors = [np.linalg.norm(values, axis=1) for values in residuals]
         for update in self._run_round():
-            index = update.clinic_index
-            self._word_statistics[index][update.expert].append(_score_words(update, words, directions))
+            view, index, expert = update.view, update.clinic_index, update.expert
+            self._word_statistics[view][index][expert].append(_score_words(update, words, directions))
             if len(residuals[index]):
                 statistics = _score_notes(update, notes[index], residuals[index])
-                self._note_statistics[index][update.expert].append(statistics)
+                if TERM_WEIGHTS in update.delta:
+                    statistics = np.column_stack([statistics, self._score_layers(update, shared)])
+                self._note_statistics[view][index][expert].append(statistics)
 
-    def get_word_evidence(self) -> Evidence:
+    def _predict_texts(
+        self, texts: Sequence[str], shared: Tensors, experts: dict[int, Tensors]
+    ) -> np.ndarray:
+        return self._observer.predict_batch(self._observer.route_texts(texts, shared), shared, experts)
+
+    def _score_layers(self, update: _Update, shared: Tensors) -> np.ndarray:
+        """Return how much the transformer's layers and head, moved by the update, lower each guess's loss."""
+        texts, labels = self._guesses[update.clinic_index]
+        if update.expert != GENERAL_EXPERT:
+            return np.zeros(len(texts))
+        names = update.weights.keys() - {TERM_WEIGHTS, "linear"}
+        moved = {**update.weights, **{name: update.weights[name] + update.delta[name] for name in names}}
+        initial = dict.fromkeys(self._network.lineages, self._network.model.view_initial_weights(1))
+        before, after = (
+            self._predict_texts(texts, shared, initial | {GENERAL_EXPERT: weights})[
+                np.arange(len(texts)), labels
+            ]
+            for weights in (update.weights, moved)
+        )
+        return np.log((after + _EPSILON) / (before + _EPSILON))
+
+    def get_word_evidence(self, view: str = "unmasked") -> Evidence:
         """A clinic's wrong guesses are the words of the other clinics."""
-        indices = np.array(sorted(self._word_statistics))
-        statistics = np.array([_combine_updates(self._word_statistics[index]) for index in indices])
+        indices = np.array(sorted(self._word_statistics[view]))
+        statistics = np.array([_combine_updates(self._word_statistics[view][index]) for index in indices])
         # Comparing the clinics removes what a word owes to hash collisions.
         relative = (statistics - statistics.mean(axis=0)) / (statistics.std(axis=0) + _EPSILON)
         return Evidence(
@@ -84,12 +119,16 @@ class Holder:
             np.repeat(indices, len(self._planted.words)),
         )
 
-    def get_note_evidence(self) -> Evidence:
-        statistics = [_combine_updates(by_expert) for by_expert in self._note_statistics.values()]
+    def get_note_evidence(self, view: str, uses_errors: bool) -> Evidence:
+        """With `uses_errors`, the observer also tests the merged model, which every clinic has."""
+        statistics = [
+            np.column_stack([_combine_updates(by_expert), uses_errors * self._errors[index]])
+            for index, by_expert in self._note_statistics[view].items()
+        ]
         return Evidence(
             np.vstack(statistics),
             np.concatenate([np.arange(len(rows)) < len(rows) / 2 for rows in statistics]),
-            np.repeat(list(self._note_statistics), [len(rows) for rows in statistics]),
+            np.repeat(list(self._note_statistics[view]), [len(rows) for rows in statistics]),
         )
 
     def _compute_word_directions(self) -> np.ndarray:
@@ -111,12 +150,26 @@ class Holder:
             expert, weights, zero = experts[lineage], heads[lineage].tensors, np.zeros(1, np.intp)
             logits = np.zeros((len(spec.labels), 1), np.float32)
             batch = TrainingBatch(zero, empty_terms, zero, zero, zero > 0, logits, 1.0)
-            linear = weights["linear"]
-            decay = compute_linear_deltas(batch, shared, {expert: linear}, linear, read_options(spec))[expert]
-            for contribution in contributions:
-                delta = codec.layout.split_vector(codec.decode_update(contribution.blob))
-                delta["linear"] = _normalise_values(delta["linear"] - decay)
-                yield _Update(list(network.trainers).index(contribution.clinic), expert, weights, delta)
+            if (linear := weights.get("linear")) is None:
+                decay = 0
+            else:
+                decay = compute_linear_deltas(batch, shared, {expert: linear}, linear, read_options(spec))[
+                    expert
+                ]
+            for view in self._views:
+                for contribution, vector in zip(
+                    contributions, VIEWS[view](codec, contributions), strict=True
+                ):
+                    delta = codec.layout.split_vector(vector)
+                    terms = (
+                        delta[TERM_WEIGHTS].reshape(len(spec.labels), -1)
+                        if linear is None
+                        else delta["linear"]
+                    )
+                    delta["linear"] = _normalise_values(terms - decay)
+                    yield _Update(
+                        view, list(network.trainers).index(contribution.clinic), expert, weights, delta
+                    )
 
 
 def _normalise_values(values: np.ndarray, axis: int | None = None) -> np.ndarray:
@@ -173,4 +226,4 @@ def _score_notes(update: _Update, notes: RoutedNotes, residuals: np.ndarray) -> 
         statistics += _project_inputs(hidden_delta, notes.inputs)
         statistics += [(gradients * changes).sum(axis=0) + 1, (output_changes * directions).sum(axis=0) + 1]
     is_read = (notes.routes == update.expert) | (update.expert == GENERAL_EXPERT)
-    return np.column_stack([*statistics, np.linalg.norm(residuals, axis=1)]) * is_read[:, None]
+    return np.column_stack(statistics) * is_read[:, None]

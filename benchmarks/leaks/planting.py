@@ -44,4 +44,6 @@ def append_word(text: str, word: str) -> str:
 
 def route_texts(network: SimulatedNetwork, texts: Sequence[str]) -> RoutedNotes:
     """Any member can compute this: it needs only the shared parts."""
-    return network.model.create_trainer("observer").route_texts(texts, network.shared).trainer_batch
+    batch = network.model.create_trainer("observer").route_texts(texts, network.shared).trainer_batch
+    # The transformer's batch also has the texts.
+    return getattr(batch, "routed", batch)
