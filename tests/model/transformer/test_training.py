@@ -9,7 +9,7 @@ from peermoe.columns import create_record
 from peermoe.errors import InputError
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
-from peermoe.model.basis import create_basis
+from peermoe.model.deltas import expand_delta
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.transformer import share
@@ -79,9 +79,14 @@ def create_trainer(network, notes=NOTES):
     return trainer
 
 
+def read_values(delta):
+    return {name: getattr(change, "values", change) for name, change in delta.items()}
+
+
 def train_round(trainer, round_number, shared, experts):
     selected = sorted(trainer.select_experts(round_number, shared))
-    return {u.expert: u.delta for u in trainer.train_experts(round_number, shared, selected, experts.get)}
+    updates = trainer.train_experts(round_number, shared, selected, experts.get)
+    return {update.expert: read_values(update.delta) for update in updates}
 
 
 def predict_texts(trainer, texts, shared, experts):
@@ -120,19 +125,27 @@ def test_initial_head_classifies_before_any_training_and_stays_fixed(network, en
 
 
 def test_contributions_are_coordinates_on_each_experts_public_basis(network):
-    deltas = train_round(create_trainer(network, NOTES * 5), 9, network.shared, network.export_experts())
-    cohort = deltas.pop(COHORT_EXPERT)
-    assert {name for name, change in cohort.items() if change.any()} == {"output_weight", "output_bias"}
-    assert len(deltas) == 5
-    for expert, delta in deltas.items():
-        assert np.array_equal(delta[MATRIX].right, create_basis(2 if expert else 16, 64, 0, expert, MATRIX))
-        assert delta[MATRIX].left.any()
-        assert delta["terms"].any() == (expert == 0)
-        codec = UpdateCodec(network.model.spec, "coordinates")
-        decoded = codec.layout.split_vector(codec.decode_update(codec.encode_delta(delta, expert)))
-        for name, change in delta.items():
-            dense = change.left @ change.right if isinstance(change, Factors) else change
+    trainer, spec, experts = create_trainer(network, NOTES * 5), network.model.spec, network.export_experts()
+    selected, codec = sorted(trainer.select_experts(9, network.shared)), UpdateCodec(spec, "lowrank")
+    assert len(selected) == 6
+    for update in trainer.train_experts(9, network.shared, selected, experts.get):
+        expert, values = update.expert, read_values(update.delta)
+        assert ("terms" in values) == (expert == 0)
+        if expert == COHORT_EXPERT:
+            assert values.keys() == {"output_weight", "output_bias"}
+        else:
+            assert values[MATRIX].shape == (32, 2 if expert else 16)
+            assert values[MATRIX].any()
+        decoded = codec.layout.split_vector(codec.decode_update(codec.encode_delta(update.delta, expert)))
+        for name, dense in expand_delta(spec, expert, experts[expert], update.delta).items():
             assert np.abs(decoded[name] - dense).max() <= 0.02 * np.abs(dense).max() + 1e-4
+
+
+def test_matrices_train_at_full_rank(encoder_directory):
+    network = train_network(encoder_directory, round_count=6, general_rank=64, routed_rank=64)
+    deltas = train_round(create_trainer(network, NOTES * 5), 9, network.shared, network.export_experts())
+    assert [delta[MATRIX].shape for delta in deltas.values() if MATRIX in delta] == [(32, 64)] * 5
+    assert network.export_experts()[0][MATRIX].any()
 
 
 def test_cohort_expert_learns_a_practice_that_spans_all_topics(network):
@@ -143,7 +156,8 @@ def test_cohort_expert_learns_a_practice_that_spans_all_topics(network):
     initial = experts[COHORT_EXPERT]
     for round_number in range(20):
         (update,) = trainer.train_experts(round_number, shared, [COHORT_EXPERT], experts.get)
-        experts[COHORT_EXPERT] = {name: experts[COHORT_EXPERT][name] + update.delta[name] for name in initial}
+        base, delta = experts[COHORT_EXPERT], read_values(update.delta)
+        experts[COHORT_EXPERT] = {name: base[name] + delta.get(name, 0) for name in base}
     expected = [(1, 0, 2)[label] for _, label in NOTES]
     assert np.mean(predict_texts(trainer, texts, shared, experts).argmax(axis=1) == expected) > 0.7
     assert all(route[1] == COHORT_EXPERT for route in trainer.route_texts(texts, shared).experts)
@@ -271,7 +285,7 @@ def test_measurement_in_a_column_decides_the_label(encoder_directory, label_coun
 def test_blend_trains_both_models_and_prefers_the_better_one(blend):
     deltas = train_round(create_trainer(blend, NOTES * 5), 9, blend.shared, blend.export_experts())
     assert len(deltas) == 8
-    assert all(delta["linear"].any() and delta[MATRIX].left.any() for delta in deltas.values())
+    assert all(delta["linear"].any() and delta[MATRIX].any() for delta in deltas.values())
     assert blend.answer_texts(CLINIC, TEXTS).label_indices.tolist() == [0, 1, 2]
     # The encoder is random.
     prior = share.get_builtin_share({share.EVIDENCE: np.zeros_like(share.SHARES)})
@@ -291,7 +305,7 @@ def test_expert_without_enough_notes_is_trained_once_it_is_assigned(network):
     assert expert not in trainer.select_experts(9, network.shared)
     (update,) = trainer.train_experts(9, network.shared, [expert], experts.get)
     assert update.example_count == 5
-    assert update.delta["output_weight"].any()
+    assert update.delta["output_weight"].values.any()
 
 
 @pytest.mark.parametrize("fixture_name", ["network", "blend"])

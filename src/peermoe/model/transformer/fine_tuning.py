@@ -7,9 +7,9 @@ from typing import Final
 import numpy as np
 import torch
 
-from peermoe.model.basis import project_matrix
+from peermoe.model.basis import Basis
 from peermoe.model.builtin.features import Indices
-from peermoe.model.factors import Matrix
+from peermoe.model.deltas import expand_change
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.model.transformer.encoder import Encoder, LayerWeights, States
 from peermoe.model.transformer.options import BUILTIN_WEIGHTS, HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
@@ -32,10 +32,12 @@ class Examples:
     feature_mean: Vector
 
 
-def project_expert(expert: Expert, bases: Mapping[str, Matrix]) -> dict[str, Vector]:
+def project_expert(expert: Expert, bases: Mapping[str, Basis]) -> dict[str, Vector]:
     """Return the coordinates of the layers and the head. A small tensor is its own coordinates."""
     return {
-        name: project_matrix(read_change(tensor), bases[name]) if name in bases else np.array(tensor)
+        name: bases[name].project_matrix(read_change(tensor))
+        if name in bases
+        else expand_change(read_change(tensor), None)
         for name, tensor in expert.items()
         if name not in (TERM_WEIGHTS, BUILTIN_WEIGHTS)
     }
@@ -44,7 +46,7 @@ def project_expert(expert: Expert, bases: Mapping[str, Matrix]) -> dict[str, Vec
 def fine_tune_coordinates(
     encoder: Encoder,
     weights: LayerWeights,
-    bases: Mapping[str, Matrix],
+    bases: Mapping[str, Basis],
     start: Tensors,
     examples: Examples,
     learning_rate: float,
@@ -56,11 +58,11 @@ def fine_tune_coordinates(
     """
     changes = {name: torch.tensor(values, requires_grad=True) for name, values in start.items()}
     rates = dict.fromkeys(changes, 1.0) | dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), _HEAD_RATE)
-    rates |= {name: _COORDINATE_RATE * (len(basis) / basis.shape[1]) ** 0.5 for name, basis in bases.items()}
+    rates |= {name: _COORDINATE_RATE * (basis.rank / basis.shape[1]) ** 0.5 for name, basis in bases.items()}
     groups = [{"params": [changes[name]], "lr": learning_rate * rate} for name, rate in rates.items()]
     optimiser = torch.optim.Adam(groups, fused=True)
     factors = {
-        name: [*weights.factors.get(name, ()), (changes[name], torch.from_numpy(basis))]
+        name: [*weights.factors.get(name, ()), (changes[name], torch.from_numpy(basis.build_matrix()))]
         for name, basis in bases.items()
     }
     vector_names = (changes.keys() & weights.parameters.keys()) - bases.keys()

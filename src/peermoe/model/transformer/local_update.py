@@ -1,21 +1,21 @@
 """A round's delta of the general expert, and of a routed one."""
 
-from collections.abc import Mapping
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from peermoe.model.basis import create_basis, get_generation
+from peermoe.model.basis import get_generation
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
-from peermoe.model.factors import Factors, Matrix
-from peermoe.model.protocol import ModelSpec, Tensors, Vector
+from peermoe.model.deltas import find_bases
+from peermoe.model.factors import Coordinates
+from peermoe.model.protocol import Change, ModelSpec, Tensors, Vector
 from peermoe.model.transformer.cohort import compute_head_step
 from peermoe.model.transformer.fine_tuning import Examples, fine_tune_coordinates, project_expert
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, read_options
 from peermoe.model.transformer.weights import Expert, WeightComposer
 
-Delta = dict[str, Vector | Factors]
+Delta = dict[str, Change]
 
 # The learning rate falls linearly between these counts of shared updates, to this share. The count starts
 # again when the network's notes have grown fourfold, and falls back when they have a new topic.
@@ -62,7 +62,7 @@ class LocalTraining:
 
         A velocity has only its author's own steps, so no other contribution is applied again.
         """
-        bases = self._create_bases(GENERAL_EXPERT, general)
+        bases = find_bases(self._spec, GENERAL_EXPERT, general)
         changes = fine_tune_coordinates(
             self._composer.encoder,
             self._composer.compose_weights(general, None, self._uses_bfloat16),
@@ -77,7 +77,7 @@ class LocalTraining:
             values: Tensors = {name: _MOMENTUM * previous.values[name] + changes[name] for name in changes}
             velocity = velocity._replace(values=values)
         self._velocity, values = velocity, velocity.values
-        return self._create_delta({name: changes[name] + _MOMENTUM * values[name] for name in changes}, bases)
+        return _create_delta({name: changes[name] + _MOMENTUM * values[name] for name in changes})
 
     def train_routed(
         self,
@@ -88,9 +88,9 @@ class LocalTraining:
         generator: np.random.Generator,
     ) -> Delta:
         """`examples` has the whole model's head and offsets, so the expert fits what the others leave."""
-        bases = self._create_bases(expert, routed)
+        bases = find_bases(self._spec, expert, routed)
         coordinates = project_expert(routed, bases)
-        names = *bases, HEAD_WEIGHT, HEAD_BIAS
+        names = *self._composer.encoder.matrix_names, HEAD_WEIGHT, HEAD_BIAS
         start = {name: np.multiply(coordinates[name], -_ROUTED_DECAY, dtype=np.float32) for name in names}
         changes = fine_tune_coordinates(
             self._composer.encoder,
@@ -101,7 +101,7 @@ class LocalTraining:
             self._options.learning_rate * _ROUTED_RATE_SHARE,
             generator,
         )
-        return self._create_delta({name: start[name] + changes[name] for name in start}, bases)
+        return _create_delta({name: start[name] + changes[name] for name in start})
 
     def train_cohort(
         self, logits: Vector, features: Vector, labels: Indices, weights: Expert, shared: Tensors
@@ -110,24 +110,14 @@ class LocalTraining:
             compute_head_step(logits, features, labels, weights, shared),
             _compute_rate_share(shared) ** 0.5,
         )
-        return self._create_delta({name: values * np.float32(rate) for name, values in step.items()}, {})
+        return _create_delta({name: values * np.float32(rate) for name, values in step.items()})
 
-    def _create_bases(self, expert: int, weights: Expert) -> dict[str, Matrix]:
-        shapes, generation = self._spec.expert_shapes, get_generation(weights)
-        rank = self._options.general_rank if expert == GENERAL_EXPERT else self._options.routed_rank
-        return {
-            name: create_basis(rank, shapes[name][1], self._spec.seed, expert, name, generation)
-            for name in self._composer.encoder.matrix_names
-        }
 
-    def _create_delta(self, step: Tensors, bases: Mapping[str, Matrix]) -> Delta:
-        coordinates = {
-            name: np.divide(values, _MERGE_SCALE, dtype=np.float32) for name, values in step.items()
-        }
-        delta: Delta = dict(coordinates)
-        delta |= {name: Factors(coordinates[name], basis) for name, basis in bases.items()}
-        shapes = self._spec.expert_shapes
-        return delta | {name: np.zeros(shapes[name], np.float32) for name in shapes.keys() - delta.keys()}
+def _create_delta(step: Tensors) -> Delta:
+    """It lacks the tensors of rank 0."""
+    return {
+        name: Coordinates(np.divide(values, _MERGE_SCALE, dtype=np.float32)) for name, values in step.items()
+    }
 
 
 def _compute_rate_share(shared: Tensors) -> float:

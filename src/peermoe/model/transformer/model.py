@@ -84,7 +84,6 @@ def create_spec(
         expert_shapes=encoder.shapes | head_shapes | {TERM_WEIGHTS: (label_count * bucket_count,)},
         shared_shapes=shared_shapes | initial_head.compute_shapes(label_count, encoder.width),
         ranks=(general_ranks, routed_ranks) if is_blend else (general_ranks, head_ranks, routed_ranks),
-        update_rank=max(parsed.general_rank, parsed.routed_rank),
         experts_per_round=(1 if is_blend else 2) + parsed.routed_experts_per_round,
         options=msgspec.structs.asdict(parsed),
     )

@@ -1,7 +1,11 @@
-"""The default encoder, under the rules of `tests/model/builtin/test_uncertain_scopes.py`."""
+"""The default encoder's bytes, and its answers under the built-in model's rules for negations."""
 
 import pytest
 
+from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.masking.contribution import get_blob_size
+from peermoe.masking.ring import Shape
+from peermoe.model import registry
 from tests.model.builtin.test_uncertain_scopes import LABELS, create_visit, predict_labels, train_network
 
 pytest.importorskip("transformers")
@@ -30,3 +34,11 @@ def test_abstention_names_the_uncertain_words(predict_rows):
     (row,) = predict_rows([create_visit("no insulin chest pain today")])
     assert row["abstain_reason"] == "unreadable_input"
     assert [entry["reason"] for entry in row["ignored"]] == ["ambiguous_negation: chest pain"]
+
+
+@pytest.mark.parametrize("label_count", [2, 5, 6, 17])
+def test_a_round_fits_the_link_of_a_rural_clinic(label_count):
+    spec = registry.create_spec("transformer", [f"label {index}" for index in range(label_count)])
+    lengths = [UpdateCodec(spec, "lowrank").get_layout(expert).length for expert in range(spec.expert_count)]
+    assert sum(get_blob_size(Shape(length, 0)) for length in lengths[: spec.experts_per_round]) <= 1_500_000
+    assert 1.05 * sum(lengths) <= 6_000_000
