@@ -12,12 +12,25 @@ from tests.support.commands import PEERMOE
 pytestmark = pytest.mark.skipif(not importlib.util.find_spec("transformers"), reason="needs transformers")
 
 TEXT = "45yo F c/o chest pain. with diaphoresis. HR 120"
+COMPLAINTS = {
+    "chest pain. with diaphoresis": 2,
+    "sore throat. with cough": 5,
+    "ankle injury. with swelling": 4,
+}
+ROWS = [
+    f"{age}yo F c/o {complaint}. HR {age + 60},{label}"
+    for age in range(20, 70, 2)
+    for complaint, label in COMPLAINTS.items()
+]
 
 
 def test_cluster_trains_the_default_encoder_and_exports(tmp_path):
     arguments = ("--model", "transformer", "--expert-size", "7MB", "--rounds", 6, "--keep-running")
-    arguments += ("--model-option", "routed_experts_per_round=2")
-    with LocalCluster(tmp_path, *arguments, clinic_count=3, note_limit=120) as cluster:
+    # A routed expert needs three authors, so all clinics have notes on the same few topics.
+    for name in ("first", "second", "third"):
+        (directory := tmp_path / "data" / name).mkdir(parents=True)
+        (directory / "train.csv").write_text("\n".join(["text,label", *ROWS]))
+    with LocalCluster(tmp_path, *arguments, data_directory=tmp_path / "data") as cluster:
         assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 6
         name, path = cluster.clinic_names[0], tmp_path / "model.safetensors"
         (served,) = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})["predictions"]
