@@ -25,18 +25,18 @@ ROWS = [
 
 
 def test_cluster_trains_the_default_encoder_and_exports(tmp_path):
-    arguments = ("--model", "transformer", "--expert-size", "7MB", "--rounds", 6, "--keep-running")
+    arguments = ("--model", "transformer", "--expert-size", "7MB", "--rounds", 8, "--keep-running")
     # A routed expert needs three authors, so all clinics have notes on the same few topics.
     for name in ("first", "second", "third"):
         (directory := tmp_path / "data" / name).mkdir(parents=True)
         (directory / "train.csv").write_text("\n".join(["text,label", *ROWS]))
     with LocalCluster(tmp_path, *arguments, data_directory=tmp_path / "data") as cluster:
-        assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 6
+        assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 8
         name, path = cluster.clinic_names[0], tmp_path / "model.safetensors"
         (served,) = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})["predictions"]
         assert any(cluster.get_json(name, f"/v1/experts/{expert}")["version"] for expert in range(1, 64))
         path.write_bytes(cluster.send_request(name, "GET", "/v1/model?scope=personal").body)
     offline = json.loads(subprocess.check_output([*PEERMOE, "predict", "--model-file", path, TEXT]))
     assert served["label"] is not None
-    assert served["experts"][0] == {"expert": 0, "version": 6}
+    assert served["experts"][0] == {"expert": 0, "version": 8}
     assert offline["probabilities"] == pytest.approx(served["probabilities"], abs=1e-4)
