@@ -29,6 +29,7 @@ A cohort can be too small only after revocations or changed notes, because split
 base that is not an ancestor (P4). So the cohort borrows users from the largest one until the leftover is merged, and is dissolved otherwise.
 
 A batch has one basis. So no merge folds while a leftover exists, and no masked contribution is saved while a merge folds. Replanning without the fold would keep that late work,
-but would run most merges of a large cohort twice.
+but would run most merges of a large cohort twice. A custom model folds at every merge, so that refused all of a slow trainer's late work (4 of 4 on a real cluster). Its delta is now projected
+onto the newest bases when its training ends (0 of 4).
 
 A contribution waits for good only if fewer than three clinics of the network can train its expert.

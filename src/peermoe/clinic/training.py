@@ -24,6 +24,7 @@ from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.basis import get_generation
 from peermoe.model.deltas import project_delta
+from peermoe.model.factors import Coordinates
 from peermoe.model.protocol import (
     SHARED,
     ExpertUpdate,
@@ -345,6 +346,10 @@ class Training:
         codec, expert, delta = self._context.codec, int(update.expert), update.delta
         try:
             weights = bases.load_tensors(expert)
+            is_projected = not any(isinstance(change, Coordinates) for change in delta.values())
+            if is_projected and self._context.genesis.is_masked:
+                # A fold during the training has ended the batches on the bases of `weights`.
+                weights = self._model.load_version(expert).tensors
             if codec.has_coordinates:
                 delta = project_delta(self._context.genesis.model, expert, weights, delta)
             data = codec.encode_delta(delta, expert, get_generation(weights))
