@@ -13,7 +13,10 @@ from tests.coordinator.test_machine import DECLARATION
 
 
 async def test_trainer_waits_for_the_restored_versions_of_all_used_experts():
-    context = SimpleNamespace(tasks=TaskOwner(), link=mock.Mock(), environment=HOST_ENVIRONMENT, genesis=None)
+    genesis = SimpleNamespace(model=SimpleNamespace(labels="12345"))
+    context = SimpleNamespace(
+        tasks=TaskOwner(), link=mock.Mock(), environment=HOST_ENVIRONMENT, genesis=genesis
+    )
     model = mock.AsyncMock(experts=[0, 1], has_all_experts=True, is_rolling_back=True)
     training = Training(context, model, None, None, None, mock.Mock(data_directory=None), None)
     await training.wait_for_inputs([0], lambda *_: False)
