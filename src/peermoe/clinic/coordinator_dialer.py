@@ -123,7 +123,7 @@ class CoordinatorDialer:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
                 connected_at, was_spare = self._loop.time(), self._is_spare(address)
                 self._reachable_addresses.add(address)
-                if not self.session_address:
+                if not (self.session_address or credentials):
                     # A coordinator may take a grant, and crash before it says so.
                     self.epoch_grant_count = max(self.epoch_grant_count - 1, 0)
                 await serve(result)

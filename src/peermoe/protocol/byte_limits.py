@@ -11,6 +11,7 @@ from peermoe.transport.allowance import (
     MEDIUM_SHARES,
     PROBE_BYTES,
     TIGHT_SHARES,
+    TINY_SHARES,
     WIDE_SHARES,
     Allowance,
 )
@@ -62,9 +63,10 @@ def create_allowance(genesis: NetworkCreated, period_s: float) -> Allowance:
     round_bytes = 3 * ModelLayout(genesis.model).shared.file_size + _MAX_CONTROL_BYTES
     if round_bytes <= WIDE_SHARES.round * clinic_bytes:
         return Allowance(clinic_bytes, period_s, WIDE_SHARES)
+    if MEDIUM_SHARES.round * clinic_bytes < _MAX_CONTROL_BYTES:
+        return Allowance(clinic_bytes, period_s, TINY_SHARES)
     # Each founding witness has a clinic, and five divide that cost further.
-    is_medium = len(genesis.witnesses) >= 5 and MEDIUM_SHARES.round * clinic_bytes >= _MAX_CONTROL_BYTES
-    return Allowance(clinic_bytes, period_s, MEDIUM_SHARES if is_medium else TIGHT_SHARES)
+    return Allowance(clinic_bytes, period_s, MEDIUM_SHARES if len(genesis.witnesses) >= 5 else TIGHT_SHARES)
 
 
 def estimate_restart_wait_s(genesis: NetworkCreated, rounds: RoundConfig) -> float:

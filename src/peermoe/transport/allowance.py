@@ -45,6 +45,7 @@ class Shares(NamedTuple):
 
 FAST_SHARES: Final = Shares(0.3, 0.56, 0.11, 0.03, 0)
 # A slow network has one of these, by what its rounds need.
+TINY_SHARES: Final = Shares(0.33, 0.5, 0.07, 0.03, 2)
 TIGHT_SHARES: Final = Shares(0.36, 0.5, 0.06, 0.01, 2)
 MEDIUM_SHARES: Final = Shares(0.36, 0.41, 0.08, 0.01, 4)
 WIDE_SHARES: Final = Shares(0.36, 0.2, 0.28, 0.02, 4)
