@@ -148,13 +148,15 @@ async def test_each_put_of_a_batch_keeps_its_own_reserve(tmp_path):
         assert (refusal.code, result, list(store.pins)) == ("disk_full", None, [version.pin])
 
 
-async def test_contributions_get_half_of_the_space_once_versions_have_used_the_reserve(tmp_path):
-    async with open_store(tmp_path, 1000) as store:
-        await store.put_blobs([create_entry(700, clinic="")])
-        await store.put_blobs([create_entry(150, 1)], 400)
-        for clinic in ("a", ""):
-            with pytest.raises(RefusalError, match="do not fit"):
-                await store.put_blobs([create_entry(1, 2, clinic)], 400)
+async def test_higher_limit_admits_at_least_as_many_contributions(tmp_path):
+    counts = []
+    for limit_bytes in range(700, 1300, 125):
+        (directory := tmp_path / str(limit_bytes)).mkdir()
+        async with open_store(directory, limit_bytes) as store:
+            puts = (store.put_blobs([create_entry(100, index)], 800) for index in range(8))
+            await asyncio.gather(*puts, return_exceptions=True)
+            counts.append(len(store.pins))
+    assert counts == [0, 0, 1, 2, 4]
 
 
 async def test_descriptor_exhaustion_drops_no_blob(tmp_path):

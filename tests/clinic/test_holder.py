@@ -49,8 +49,7 @@ async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(mo
 @pytest.mark.parametrize(("is_inbound", "expected_count"), [(False, 4), (True, 1)])
 async def test_only_an_inbound_clinic_reserves_space_for_a_merge(tmp_path, is_inbound, expected_count):
     context = mock.Mock()
-    context.layout.max_file_size = context.layout.expert.file_size = 500
-    context.codec.typical_size = context.codec.typical_sum_size = 100
+    context.layout.max_file_size, context.codec.merge_size = 500, 700
     async with open_store(tmp_path, 850) as context.store:
         holder = Holder(context, is_inbound)
         puts = (holder.hold_blobs([create_entry(100, index)]) for index in range(4))

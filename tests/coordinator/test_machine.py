@@ -28,9 +28,16 @@ class Driver:
         for clinic in CLINICS:
             self.connect_clinic(clinic)
 
-    def connect_clinic(self, clinic, held=(), is_inbound=True):
+    def connect_clinic(self, clinic, held=(), is_inbound=True, capacity_bytes=None):
         hello = control.Hello(
-            None, f"{clinic}:1" if is_inbound else None, 100.0, 100.0, self.genesis.model, True, list(held)
+            None,
+            f"{clinic}:1" if is_inbound else None,
+            100.0,
+            100.0,
+            self.genesis.model,
+            True,
+            list(held),
+            capacity_bytes=capacity_bytes,
         )
         self.send_event(events.SessionOpened(clinic, f"key-{clinic}", hello))
         self.send_messages(clinic)

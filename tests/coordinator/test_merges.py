@@ -8,7 +8,6 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.merges import MergeTracker
-from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.records import ClinicJoined
 from peermoe.ledger.state import create_state
@@ -25,9 +24,7 @@ class Cohort:
         self.state = create_state(replace(genesis, model=spec, encoding="lowrank"))
         self.context = Context(self.state, 0.0)
         self.registry = AttemptRegistry(self.context)
-        self.tracker = MergeTracker(
-            self.context, self.registry, RetentionLimiter(self.context), lambda _: None
-        )
+        self.tracker = MergeTracker(self.context, self.registry, lambda _: None)
         self.state.lineages[0].merged_round = -1
         for name in "abcd":
             self.join_clinic(name, f"{name}:1")

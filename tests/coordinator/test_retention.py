@@ -1,10 +1,12 @@
 """The copies of retained and released versions: their loss, their repair and their expiry."""
 
+import random
+
 import pytest
 
 from peermoe.blobs.store import Pin
-from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events, releases
+from peermoe.coordinator.core.capacity import compute_retention_limit
 from peermoe.coordinator.core.cohorts import apply_changes
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
@@ -12,7 +14,6 @@ from peermoe.matching.protocol import MatchReport, Split
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from tests.coordinator.test_machine import Driver
-from tests.coordinator.test_moves import close_round as finish_round
 from tests.coordinator.test_releases import DAY_S
 from tests.coordinator.test_repair_cost import advance_time, create_driver_with_releases, create_merged_driver
 from tests.ledger.builders import CLINICS, create_digest
@@ -122,57 +123,73 @@ def test_day_gets_its_own_checkpoint_after_a_clock_that_was_ahead():
     assert list(driver.view.state.releases.by_name) == names
 
 
-def fill_disks(driver, names, is_at_limit=True):
-    """Each refuses a blob. Return the retained version numbers of the shared parts afterwards."""
+def declare_capacities(driver, capacity_bytes, names=CLINICS):
+    """Return the retained version numbers of the shared parts afterwards."""
     for name in names:
-        driver.send_messages(name, control.Problem("disk_full", "no space", is_at_limit))
+        held = map(control.Held, driver.machine._context.holdings.pins_by_clinic[name])
+        driver.connect_clinic(name, list(held), capacity_bytes=capacity_bytes)
     advance_time(driver, 5)
     return [version.number for version in driver.view.state.list_retained_versions(SHARED)]
 
 
-def test_disk_limits_release_third_copies_and_then_the_oldest_versions():
+def find_capacity(driver, limit):
+    """Return the smallest one that gives `limit`."""
+    state, codec = driver.view.state, driver.machine._context.codec
+    return next(
+        capacity
+        for capacity in range(1, 1 << 24, 10)
+        if compute_retention_limit(state, codec, len(CLINICS) * [capacity]) == limit
+    )
+
+
+def test_lower_capacities_release_third_copies_and_then_the_oldest_versions():
     driver = Driver()
     pins = [commit_shared_version(driver, "abc", number) for number in range(1, 4)]
     driver.send_messages("d", control.Held(failed_pin := Pin(0, 0, create_digest("uncommitted"))))
-    assert fill_disks(driver, CLINICS) == [0, 1, 2, 3]
+    assert declare_capacities(driver, find_capacity(driver, 8)) == [0, 1, 2, 3]
     discarded = {(name, *message.pins) for name, message in driver.list_messages(control.Discard)}
     assert discarded == {("d", failed_pin), *(("c", pin) for pin in pins)}
 
-    assert [fill_disks(driver, CLINICS) for _ in range(2)] == [[1, 2, 3], [2, 3]]
+    assert declare_capacities(driver, find_capacity(driver, 1)) == [2, 3]
     released = {(name, *message.pins) for name, message in driver.list_messages(control.Release)}
     assert released == {("a", pins[0]), ("b", pins[0])}
     assert get_oldest_round(driver) == 2
-    assert driver.machine._fleet.can_hold(*CLINICS)
 
-    driver.connect_clinic("d")
-    advance_time(driver, 1)
+    declare_capacities(driver, None)
     commit_shared_version(driver, "ab")
-    assert fill_disks(driver, ()) == [2, 3, 4]
+    assert declare_capacities(driver, None, ()) == [2, 3, 4]
 
 
-def test_first_step_shortens_the_window_if_there_are_no_third_copies():
-    driver = Driver()
-    for number in range(1, 4):
-        commit_shared_version(driver, "ab", number)
-    assert fill_disks(driver, CLINICS) == [1, 2, 3]
-
-
-def test_refusals_of_a_round_that_has_closed_shorten_the_retention_once():
-    driver = Driver(RoundConfig(interval_s=3600))
-    commit_shared_version(driver, "ab")
-    finish_round(driver, [])
-    assert not driver.view.state.is_round_open
-    for _ in range(2):
-        fill_disks(driver, CLINICS)
-    assert len(driver.list_records(records.RetentionChanged)) == 1
-
-
-def test_retention_is_unchanged_while_two_clinics_have_space_or_the_disks_fail():
+def test_retention_never_falls_as_a_capacity_rises():
     driver = Driver()
     commit_shared_version(driver, "ab")
-    fill_disks(driver, CLINICS[2:])
-    fill_disks(driver, CLINICS, is_at_limit=False)
+    state, codec, generator = driver.view.state, driver.machine._context.codec, random.Random(0)
+    capacities, step_bytes, limits = 4 * [1], find_capacity(driver, None) / 50, []
+    while not limits or limits[-1] is not None:
+        capacities[generator.randrange(4)] += step_bytes
+        limits.append(compute_retention_limit(state, codec, capacities))
+    assert limits[:-1] == sorted(limits[:-1])
+    assert (limits[0], limits[-2]) == (0, state.genesis.retained_versions)
+
+
+def test_retention_is_unchanged_while_three_clinics_have_no_limit_or_the_disks_fail():
+    driver = Driver()
+    commit_shared_version(driver, "ab")
+    declare_capacities(driver, 1, CLINICS[3:])
+    for name in CLINICS:
+        driver.send_messages(name, control.Problem("disk_full", "no space"))
+    advance_time(driver, 5)
     assert not driver.list_records(records.RetentionChanged)
+
+
+def test_new_coordinator_awaits_the_capacities_of_absent_clinics():
+    driver = Driver()
+    commit_shared_version(driver, "ab")
+    driver.restart_coordinator(driver.replay_records(), CLINICS[:2])
+    declare_capacities(driver, 1, CLINICS[:2])
+    assert driver.view.state.retention_limit is None
+    advance_time(driver, 300)
+    assert driver.view.state.retention_limit == 0
 
 
 def test_repeated_rollbacks_retain_a_bounded_number_of_versions():

@@ -66,7 +66,7 @@ JOURNALLED_BUGS = {
         f"{_CORE}.departures.Departures._iterate_unverified", "blob.digest in verified[name]", "True"
     ),
     "disk-limit-stops-merges": SourceEdit(
-        f"{_CORE}.retention.RetentionLimiter._lacks_space", "if free_count == len(names) or", "if True or"
+        f"{_CORE}.capacity.compute_retention_limit", "if fits(max_limit,", "if True or fits(max_limit,"
     ),
     "standby-deletes-checkpoints": SourceEdit(
         f"{_CORE}.scheduler.Scheduler.close_round", "keeps_count=self._has_taken_over", "keeps_count=False"

@@ -5,7 +5,11 @@ from functools import partial
 from pathlib import Path
 
 from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.disk_limit import compute_min_limit_mb
 from peermoe.blobs.store import compute_digest
+from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.cli.node_api import load_node_config
+from peermoe.ledger.records import load_genesis
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
 from tests.support.damage import fail_writes
@@ -13,7 +17,7 @@ from tests.support.damage import fail_writes
 
 def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster):
     cluster = start_tracer_cluster(
-        "--disk-limit-mb", 1, encoding="float32", expert_bytes=256 << 10, inbound_count=3, outbound_count=3
+        "--disk-limit-mb", 1.6, encoding="float32", expert_bytes=256 << 10, inbound_count=3, outbound_count=3
     )
     saved, refusals = [], []
     for author in cluster.outbound_names[:2] * 4:
@@ -23,15 +27,15 @@ def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster)
             refusals.append((response.status, response.parse_json()["error"]))
             break
         saved.append(tracer)
-    # Three holders have room for three blobs each, which is at most four contributions.
+    # Three holders have room for three blobs each beside a merge, which is at most four contributions.
     assert 1 <= len(saved) <= 4
     assert refusals in ([(503, "peers_unreachable")], [(503, "disk_full")])
-    assert cluster.get_problem_count("disk_full") > 0
+    assert cluster.get_problem_count("disk_limit") > 0
     assert not cluster.list_records("contribution_saved", contribution_id=tracer.contribution_id)
 
     cluster.run_round()
     for name in cluster.clinic_names:
-        assert cluster.get_json(name, "/v1/status")["held_bytes"] <= 1e6
+        assert cluster.get_json(name, "/v1/status")["held_bytes"] <= 1.6e6
     for kept in saved:
         if kept.contribution_id in cluster.list_unmerged():
             digest = cluster.get_saved_record(kept)["digest"]
@@ -47,7 +51,10 @@ def test_one_full_disk_delays_no_other_clinic(cluster):
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     faulty_node = cluster.commit_version(author, expert)["holders"][0]
     blobs = cluster.list_blobs(faulty_node)
-    cluster.reconfigure_clinics([faulty_node], disk_limit_mb=0.001)
+    # The smallest limit, which the head that it holds fills.
+    genesis = load_genesis(load_node_config(Path(cluster.nodes[faulty_node].config_file)).genesis_file)
+    limit_mb = compute_min_limit_mb(UpdateCodec(genesis.model, genesis.encoding), is_inbound=True)
+    cluster.reconfigure_clinics([faulty_node], disk_limit_mb=limit_mb)
 
     refused = cluster.create_tracer(faulty_node, expert)
     response = cluster.submit_tracer(refused)

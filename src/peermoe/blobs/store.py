@@ -47,8 +47,6 @@ _MAX_INLINE_BYTES = 48 << 10
 _LOG_PAGE_COUNT = 256
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
-# Of the space that versions leave, if that is less than the reserve and one contribution.
-_CONTRIBUTION_SHARE = 0.5
 _MIN_WRITE_BYTES_PER_S = 2 << 20
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
@@ -383,22 +381,15 @@ class BlobStore:
         if (free_bytes := self.count_free_bytes()) is None:
             return puts
         digests, admitted = set(self.sizes), []
-        contributed = {pin.digest for pin in self.pins if pin.clinic} - self.unreadable_digests
-        contribution_bytes = sum(map(self.sizes.__getitem__, contributed))
         for put in puts:
             sizes = {pin.digest: len(data) for pin, data, *_ in put.entries if pin.digest not in digests}
             new_bytes, available = sum(sizes.values()), free_bytes - put.reserved_bytes
-            is_contribution = any(entry.pin.clinic for entry in put.entries)
-            if is_contribution and available + contribution_bytes < new_bytes:
-                # The reserve would admit no contribution at all, and a merge needs it on only two clinics.
-                available = int(_CONTRIBUTION_SHARE * (free_bytes + contribution_bytes)) - contribution_bytes
             if new_bytes > max(available, 0):
                 put.result.set_result(DiskLimitError("disk_full", _describe_shortage(new_bytes, available)))
             else:
                 admitted.append(put)
                 digests.update(sizes)
                 free_bytes -= new_bytes
-                contribution_bytes += new_bytes * is_contribution
         return admitted
 
     def _write_checked_batch(self, write_batch: Callable[[], RefusalError | None]) -> RefusalError | None:

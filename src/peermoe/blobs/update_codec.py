@@ -107,6 +107,11 @@ class UpdateCodec:
             self.typical_sum_size = 4 * self.typical_size
             self.max_size += _MAX_SUMMED_GENERATION_COUNT * 8 * max(lengths)
 
+    @property
+    def merge_size(self) -> int:
+        """What a root stores for one merge: the weights, the step and its rounding error."""
+        return self.layout.file_size + self.typical_size + self.typical_sum_size
+
     def get_layout(self, expert: int) -> CoordinateLayout:
         if expert not in self._layouts:
             if not 0 <= expert < self._spec.expert_count:

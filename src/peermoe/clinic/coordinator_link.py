@@ -235,9 +235,9 @@ class CoordinatorLink:
             raise ConnectionError(self.describe_wait())
         return await self.connection.call_peer(request, response_type, is_watched=False)
 
-    def report_problem(self, code: str, message: str, *, is_at_limit: bool = False) -> None:
+    def report_problem(self, code: str, message: str) -> None:
         logger.warning("%s: %s", code, message)
-        self.send_message(Problem(code, message[:500], is_at_limit))
+        self.send_message(Problem(code, message[:500]))
 
     def reach_point_after_send(self, point: CrashPoint) -> None:
         if point in armed_points:

@@ -53,12 +53,8 @@ class Holder:
         self._share_lock = asyncio.Lock()
         self._shares_in_transit: set[SendShare] = set()
         context.exchange.is_restricted = self._is_restricted
-        codec = context.codec
-        # The weights, a step and its rounding error. Only a merge releases a contribution.
-        self._merge_bytes = context.layout.expert.file_size + codec.typical_size + codec.typical_sum_size
-        if not is_inbound:
-            # An outbound-only clinic is never a root.
-            self._merge_bytes = 0
+        # Only a merge releases a contribution, so those leave room for one. An outbound-only clinic has none.
+        self._merge_bytes = context.codec.merge_size if is_inbound else 0
         context.store.on_lost = lambda pins: context.link.send_message(Lost(pins))
         context.store.on_readable = lambda digest: self.report_blobs(
             [held for held in self.list_held_blobs() if held.pin.digest == digest]
@@ -97,9 +93,9 @@ class Holder:
         try:
             await self._context.store.put_blobs(list(map(_label_package, entries)), reserved_bytes)
         except RefusalError as error:
-            self._context.link.report_problem(
-                error.code, str(error), is_at_limit=isinstance(error, DiskLimitError)
-            )
+            # After `disk_full`, the coordinator avoids the clinic. A declared limit needs no such back-off.
+            code = "disk_limit" if isinstance(error, DiskLimitError) else error.code
+            self._context.link.report_problem(code, str(error))
             raise
 
     def has_space(self, contribution_bytes: int) -> bool:

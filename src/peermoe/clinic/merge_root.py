@@ -87,7 +87,7 @@ class MergeRoot:
         reach_crash_point("root.after_fsync")
         for blob in blobs[:2]:
             context.exchange.cache_transfer(blob)
-        self._holder.report_blobs([Held(entry.pin) for entry in entries])
+        self._holder.report_blobs([Held(entry.pin, size=len(entry.data)) for entry in entries])
         logger.info(
             "merge of %d contributions to expert %d: %.3f s to fetch, %.3f s to compute, %.3f s to store",
             *(len(contribution_ids), plan.expert),

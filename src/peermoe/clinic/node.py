@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from peermoe.blobs.disk_limit import check_disk_limit
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.mask_sums import MaskSums
 from peermoe.blobs.messages import Fetch, Reduce, Store, SumSeeds
@@ -113,9 +114,9 @@ class ClinicNode:
         self.spec, packages = storage.definition.spec, storage.packages
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
         worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
-        store = BlobStore(
-            config.state_directory, config.disk_limit_mb and config.disk_limit_mb * 1e6, tasks, environment
-        )
+        check_disk_limit(config, codec)
+        self._capacity_bytes = config.disk_limit_mb and config.disk_limit_mb * 1e6
+        store = BlobStore(config.state_directory, self._capacity_bytes, tasks, environment)
         exchange = BlobExchange(
             self.endpoint,
             tasks,
@@ -345,6 +346,7 @@ class ClinicNode:
                 witness=self._health.health.witness,
                 has_training_notes=config.train and bool(self._health.health.note_count),
                 evidence=self._create_evidence(omits_known=True),
+                capacity_bytes=self._capacity_bytes,
             ),
             self._create_evidence,
         )

@@ -163,7 +163,8 @@ class Sessions:
             token_set = self._core.view.state.api_tokens.create_set(connection.identity.name)
             if token_set.tokens or token_set.revoked or token_set.cutoffs_ms:
                 connection.send_notification(link.ApiTokens(token_set))
-        if all(map(_is_deferrable, messages)):
+        # Merges may wait for the space of a clinic's released pins.
+        if all(map(_is_deferrable, messages)) and not self._core.view.has_capacity(connection.identity.name):
             due_at = self._loop.time() + control.MAX_RECEIPT_DELAY_S
             self._deferred_messages.setdefault(connection, (due_at, []))[1].extend(messages)
         else:

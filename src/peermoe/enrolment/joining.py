@@ -8,6 +8,8 @@ from typing import Final
 
 import msgspec
 
+from peermoe.blobs.disk_limit import check_disk_limit
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import ApiConfig, ClinicConfig, Credentials, LinkConfig, NoteFormat, Role, load_config
 from peermoe.data.exports import check_exports
 from peermoe.data.proposal import describe_unit_conflicts
@@ -201,6 +203,7 @@ def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
     ca_certificate = ssl.DER_cert_to_PEM_cert(invitation.ca_certificate).encode()
     _check_directory(config, invitation, ca_certificate)
     _check_site(site, config, network.genesis.model)
+    check_disk_limit(config, UpdateCodec(network.genesis.model, network.genesis.encoding))
     # A member may have deleted the export since peers hold it.
     if config.initial_model_file and not was_enrolled:
         check_initial_model(config.initial_model_file, network.genesis)

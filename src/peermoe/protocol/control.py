@@ -54,7 +54,7 @@ class Held(_Message, frozen=True, gc=False):
     pin: Pin
     norm: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
     access_key: AccessKey = PUBLIC
-    # Of a contribution, in bytes.
+    # In bytes.
     size: Count = 0
     # Of a masked contribution, which has no `norm`. A restored share has no sketch.
     known_seeds: SeedSet = 0
@@ -87,6 +87,8 @@ class Hello(_Message, frozen=True):
     domain: DomainName | None = None
     # Without the numbers that `versions` has.
     evidence: Evidence = Evidence()
+    # Its `disk_limit_mb`.
+    capacity_bytes: Annotated[float, Meta(gt=0)] | None = None
     role: Role = "clinic"
     witness: ShortText | None = None
 
@@ -178,8 +180,6 @@ class Health(_Message, frozen=True):
 class Problem(_Message, frozen=True):
     code: Annotated[str, Meta(max_length=40)]
     message: ShortText
-    # A blob was refused only because of `disk_limit_mb`.
-    is_at_limit: bool = False
 
 
 class Unreachable(_Message, frozen=True):

@@ -7,6 +7,7 @@ from typing import Annotated, Final
 import msgspec
 from msgspec.structs import replace
 
+from peermoe.blobs.messages import Count
 from peermoe.blobs.store import Digest, Pin, compute_digest
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import Held, Hello
@@ -25,6 +26,8 @@ class ShortHello(msgspec.Struct, frozen=True, array_like=True):
     base_versions: list[int]
     lineages: list[int]
     prefixes: list[_Prefix]
+    # 0 unless the clinic declares a capacity.
+    sizes: list[Count]
     # Of the full digests.
     checksum: Digest
 
@@ -35,10 +38,8 @@ def _compute_checksum(digests: Iterable[str]) -> str:
 
 def abbreviate_hello(hello: Hello) -> tuple[ShortHello, list[str]]:
     """Also return the digests that the prefixes stand for."""
-    pins = sorted(
-        (held.pin for held in hello.held if not held.pin.clinic),
-        key=lambda pin: (pin.expert, pin.lineage, pin.base_version, pin.digest),
-    )
+    sizes = {held.pin: held.size for held in hello.held if not held.pin.clinic}
+    pins = sorted(sizes, key=lambda pin: (pin.expert, pin.lineage, pin.base_version, pin.digest))
     digests = [pin.digest for pin in pins]
     return ShortHello(
         replace(hello, held=[held for held in hello.held if held.pin.clinic]),
@@ -46,6 +47,7 @@ def abbreviate_hello(hello: Hello) -> tuple[ShortHello, list[str]]:
         [pin.base_version for pin in pins],
         [pin.lineage for pin in pins],
         [digest[:_PREFIX_LENGTH] for digest in digests],
+        [sizes[pin] if hello.capacity_bytes else 0 for pin in pins],
         _compute_checksum(digests),
     ), digests
 
@@ -55,7 +57,8 @@ class HelloExpansion:
 
     def __init__(self, short: ShortHello, list_digests: Callable[[int], Iterable[str]]) -> None:
         """`list_digests` returns the digests of an expert's live blobs."""
-        if not len(short.experts) == len(short.base_versions) == len(short.lineages) == len(short.prefixes):
+        columns = short.base_versions, short.lineages, short.prefixes, short.sizes
+        if any(len(column) != len(short.experts) for column in columns):
             raise RefusalError("bad_request", "the columns of the Hello's pins differ in length")
         known = {
             (expert, digest[:_PREFIX_LENGTH]): digest
@@ -83,7 +86,8 @@ class HelloExpansion:
         pins = map(
             Pin, short.experts, short.base_versions, self._digests, itertools.repeat(""), short.lineages
         )
-        return replace(short.hello, held=[*short.hello.held, *map(Held, pins)])
+        held = (Held(pin, size=size) for pin, size in zip(pins, short.sizes, strict=True))
+        return replace(short.hello, held=[*short.hello.held, *held])
 
     def _discard_collisions(self) -> None:
         if all(self._digests) and _compute_checksum(self._digests) != self._short.checksum:

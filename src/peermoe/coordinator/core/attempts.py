@@ -1,7 +1,7 @@
 """Keeps at least two roots working on a plan, until two of them agree on its result."""
 
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Sequence
 from functools import cache
 
@@ -143,7 +143,7 @@ class Attempt:
     def add_roots(self, count: int) -> bool:
         """Return False if no root is working, and no further one may be added."""
         kept = [*self.find_agreement()[1], *self.list_progressing_roots()]
-        replacements = self._context.placement.choose_roots(count, kept, self.roots)
+        replacements = self._context.placement.choose_further_peers(count, kept, self.roots)
         if len(self.roots) < _MAX_ROOTS:
             self._add_roots(replacements)
         return bool(self._list_working_roots())
@@ -211,6 +211,13 @@ class AttemptRegistry:
 
     def list_experts(self) -> set[int]:
         return {attempt.plan.expert for attempt in self._attempts.values()}
+
+    def list_full_roots(self) -> set[str]:
+        """Return those whose space for a further merge is reserved for their running ones."""
+        fleet = self._context.fleet
+        attempts = self._attempts.values() if fleet.capacities else ()
+        counts = Counter(root for attempt in attempts for root in attempt.list_progressing_roots())
+        return {root for root, count in counts.items() if not fleet.has_space(root, count + 1)}
 
     def find_attempt(self, root: str, plan_hash: bytes) -> Attempt | None:
         attempt = self._attempts.get(plan_hash)

@@ -17,7 +17,7 @@ class Context:
         self.state = state
         self.codec = UpdateCodec(state.genesis.model, state.genesis.encoding)
         self.outbox = Outbox(state)
-        self.fleet = Fleet(self.outbox, now)
+        self.fleet = Fleet(self.outbox, now, self.codec.merge_size)
         self.selections = Selections(state)
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)

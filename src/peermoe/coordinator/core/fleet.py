@@ -43,10 +43,6 @@ class Member:
     slow_round_count: int = 0
     slow_until_round: int = 0
     disk_full_until: float = -math.inf
-    # Whether its last refusal of a blob was due to `disk_limit_mb`.
-    is_at_limit: bool = False
-    # The type of a plan -> until when the clinic counts as too full for a merge's result.
-    plan_refused_until: float = -math.inf
     # Peers with which it has been asked to keep a connection.
     connected_names: set[str] = field(default_factory=set)
     # From its latest Intent.
@@ -77,7 +73,8 @@ class PendingRevocation:
 
 
 class Fleet:
-    def __init__(self, outbox: Outbox, now: float) -> None:
+    def __init__(self, outbox: Outbox, now: float, merge_size: int = 0) -> None:
+        self._merge_size = merge_size
         self.now = now
         self.started_at = now
         self.last_connected_at = now
@@ -90,6 +87,9 @@ class Fleet:
         # clinic -> the peers that it cannot reach, and the live clinics that are cut off according to those
         self.unreachable_peers: dict[str, tuple[str, ...]] = {}
         self.isolated_names: set[str] = set()
+        # Only of the clinics that have declared a capacity: that, and the bytes of their reported pins.
+        self.capacities: dict[str, float] = {}
+        self.held_bytes: Counter[str] = Counter()
         self.problem_counts: Counter[str] = Counter()
         self.domains = FailureDomains(outbox, self.can_hold)
 
@@ -103,6 +103,9 @@ class Fleet:
         member.unmasking_key = hello.unmasking_key or b""
         member.is_connected, member.is_storage = True, hello.role == "storage"
         self.unreachable_peers.pop(name, None)
+        self.capacities.pop(name, None)
+        if hello.capacity_bytes is not None:
+            self.capacities[name] = hello.capacity_bytes
         if hello.joined_sequence is None:
             member.served_versions.clear()
             member.served_promotion, member.missed_round_count = None, 0
@@ -144,19 +147,14 @@ class Fleet:
     def can_hold(self, *names: str) -> bool:
         return self.isolated_names.isdisjoint(names) and all(map(self.can_store, names))
 
-    def is_at_limit(self, name: str) -> bool:
-        """Whether it cannot hold, because it has recently refused a blob for its `disk_limit_mb`."""
-        member = self.members[name]
-        return member.is_at_limit and member.disk_full_until >= self.now
+    def has_space(self, name: str, merge_count: int = 1) -> bool:
+        """Whether the declared capacity has room for that many results of merges."""
+        capacity = self.capacities.get(name)
+        return capacity is None or self.held_bytes[name] + merge_count * self._merge_size <= capacity
 
-    def has_reserve(self, name: str) -> bool:
-        """Whether it is at its limit, but may still have the space that it keeps free for a merge."""
-        member = self.members[name]
-        is_usable = self.is_at_limit(name) and self.is_reachable(name) and not member.is_leaving
-        return is_usable and member.plan_refused_until < self.now
-
-    def record_refused_plan(self, name: str) -> None:
-        self.members[name].plan_refused_until = self.now + _DISK_FULL_BACKOFF_S
+    def can_accept(self, *names: str) -> bool:
+        """Whether they may be given further blobs."""
+        return self.can_hold(*names) and (not self.capacities or all(map(self.has_space, names)))
 
     def get_absence_s(self, name: str) -> float:
         member = self.members.get(name)

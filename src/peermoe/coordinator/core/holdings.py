@@ -1,7 +1,7 @@
 """Which clinic has reported which pin, and when a pin may be released."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
@@ -50,6 +50,8 @@ class Holdings:
         self.changed_experts: set[int] = set()
         # (expert, digest) -> the pins in `_versions` with that digest
         self._version_pins: dict[tuple[int, str], list[Pin]] = {}
+        # Of the pins of each clinic that has declared a capacity.
+        self._sizes: dict[str, dict[Pin, int]] = defaultdict(dict)
         self._discarding: dict[str, set[Pin]] = defaultdict(set)
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
@@ -73,6 +75,8 @@ class Holdings:
             reports.access_key, reports.size = access_key or reports.access_key, size
         # One object per pin makes the later lookups comparisons of identity.
         self.pins_by_clinic[clinic].add(reports.pin)
+        if clinic in self._fleet.capacities:
+            self._set_size(clinic, pin, size)
         return reports
 
     def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:
@@ -115,7 +119,7 @@ class Holdings:
             return set()
         # An author that cannot fsync its own copy never declares it. Any other author uploads it again.
         holders = reports.keys() - {pin.clinic}
-        return set(filter(self._fleet.is_at_limit, holders)) if pin.clinic in reports else holders
+        return {name for name in holders if pin.clinic not in reports or not self._fleet.has_space(name)}
 
     def _discard_pins(self, clinic: str, pins: list[Pin]) -> None:
         for pin in pins:
@@ -159,6 +163,17 @@ class Holdings:
         reports = map(self._versions[expert].__getitem__, self._version_pins.get((expert, digest), ()))
         return set[str]().union(*reports)
 
+    def free_space(self, busy_experts: Collection[int]) -> bool:
+        """Release what is otherwise released only between merges. Return whether there was any."""
+        byte_count = self._fleet.held_bytes.total()
+        self.release_changed_pins()
+        # The shared weights are stored before their commit, outside any plan.
+        for expert in self._state.versions:
+            if expert >= 0 and expert not in busy_experts:
+                self.discard_uncommitted(expert)
+                self.discard_contribution_copies(expert)
+        return self._fleet.held_bytes.total() < byte_count
+
     def release_changed_pins(self) -> None:
         self.release_obsolete_pins(*sorted(self.changed_experts))
         self.changed_experts.clear()
@@ -169,6 +184,8 @@ class Holdings:
             self._remove_obsolete_pins(expert, released)
         for clinic, pins in released.items():
             self.pins_by_clinic[clinic].difference_update(pins)
+            for pin in pins if clinic in self._sizes else ():
+                self._set_size(clinic, pin, 0)
             self._outbox.send_message(clinic, Release(pins))
 
     def _remove_obsolete_pins(self, expert: int, released: dict[str, list[Pin]]) -> None:
@@ -187,8 +204,15 @@ class Holdings:
             self._remove_report(clinic, pin)
             released[clinic].append(pin)
 
+    def _set_size(self, clinic: str, pin: Pin, size: int) -> None:
+        self._fleet.held_bytes[clinic] += size - self._sizes[clinic].pop(pin, 0)
+        if size:
+            self._sizes[clinic][pin] = size
+
     def _remove_report(self, clinic: str, pin: Pin) -> None:
         self.pins_by_clinic[clinic].remove(pin)
+        if clinic in self._sizes:
+            self._set_size(clinic, pin, 0)
         reports = self._get_table(pin)[pin]
         del reports[clinic]
         if not reports:

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import connections, departures, events, promotions, releases, rollbacks
+from peermoe.coordinator.core.capacity import update_retention
 from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, require_numbers
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member, PendingRevocation
@@ -164,12 +165,8 @@ class CoordinatorMachine:
             self._repairer.repair_holdings(merging_lineages)
             rollbacks.replace_lost_heads(self._context, self._repairer, merging_lineages)
             renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
-            busy_experts = self._scheduler.attempts.list_experts()
-            self._scheduler.retention.adjust_limit(
-                bool(busy_experts),
-                lambda: self._surplus.release_surplus(busy_experts, len(self._state.versions)),
-            )
-            self._surplus.release_surplus(busy_experts)
+            update_retention(self._context)
+            self._surplus.release_surplus(self._scheduler.attempts.list_experts())
             self._complete_departures()
         current = self._scheduler.round
         self._context.heads.flush_heads(current.filter_merged if current else set)
@@ -395,8 +392,6 @@ class CoordinatorMachine:
                 self._context.holdings.handle_discarded(name, message.pins)
             case control.Problem():
                 self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
-                if message.code == "disk_full":
-                    member.is_at_limit = message.is_at_limit
             case control.Unreachable():
                 connections.record_unreachable_peers(self._context, name, message.names)
             case control.Health():

@@ -24,7 +24,6 @@ from peermoe.coordinator.core.batches import list_openable_contributions, plan_b
 from peermoe.coordinator.core.carried import Remainders, find_remainders
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.key_shares import needs_outbound_author, request_share
-from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import MergedContribution, VersionCommitted
@@ -82,26 +81,22 @@ class MergeTracker:
         self,
         context: Context,
         registry: AttemptRegistry,
-        retention: RetentionLimiter,
         on_outcome: Callable[[MergeOutcome], None],
     ) -> None:
         self._context = context
         self._state = context.state
         self._registry = registry
-        self._retention = retention
         self._on_outcome = on_outcome
         self._merges: dict[int, _Merge] = {}
-        # lineage -> until when its authors may replace the lost holders of contributions, and what follows
+        # lineage -> until when its authors may replace lost holders, or it waits for space; and what follows
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
-        # lineage -> what follows once the retention limiter has freed space
-        self._awaiting_space: dict[int, Callable[[], None]] = {}
 
     def list_awaited_clinics(self) -> set[str]:
         authors = {pin.clinic for lineage in self._retries for pin in self._list_author_only_pins(lineage)}
         return authors.union(*(merge.attempt.roots for merge in self._merges.values()))
 
     def list_merging_lineages(self) -> set[int]:
-        return self._merges.keys() | self._retries.keys() | self._awaiting_space.keys()
+        return self._merges.keys() | self._retries.keys()
 
     def is_folding(self, lineage: int) -> bool:
         return lineage in self._merges and self._merges[lineage].plan.folds
@@ -168,7 +163,9 @@ class MergeTracker:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = self._list_mergeable_contributions(lineage, excluded, context.fleet.is_reachable)
         parent = self._find_parent(chain.expert, head)
-        roots = context.placement.complete_roots(context.placement.list_first_holders(lineage))
+        roots = context.placement.complete_roots(
+            context.placement.list_first_holders(lineage), self._registry.list_full_roots()
+        )
         if parent is None and (isolated := self._list_isolated_roots(chain.expert, head)):
             roots, peers = isolated, tuple(context.fleet.list_peers(isolated))
             parent = BlobSource(head.blob_digest, self._get_package_size(head), peers)
@@ -179,11 +176,11 @@ class MergeTracker:
             failure = self._describe_unmergeable(lineage)
         elif parent is None:
             failure = f"no holder of the head is reachable ({', '.join(head.holders)})"
-        elif len(roots) < 2 or self._is_space_in_use():
-            if self._retention.is_step_due() or self._is_space_in_use():
-                self._awaiting_space[lineage] = partial(
-                    self.start_merge, lineage, saved_share, excluded, plan_count
-                )
+        elif len(roots) < 2:
+            busy_experts = self._registry.list_experts()
+            if context.fleet.capacities and (context.holdings.free_space(busy_experts) or busy_experts):
+                retry = partial(self.start_merge, lineage, saved_share, excluded, plan_count)
+                self._retries[lineage] = context.fleet.now, retry
                 return
             failure = "fewer than two peers can hold the result"
         else:
@@ -227,13 +224,6 @@ class MergeTracker:
             return "the saved contributions await further authors for a batch"
         return "no holder of a saved contribution is reachable"
 
-    def is_freeing_space(self) -> bool:
-        return self._retention.is_freeing_space()
-
-    def _is_space_in_use(self) -> bool:
-        """Roots with space for one result would fill it with those of different merges, and commit none."""
-        return bool(self._merges) and self._retention.is_exhausted()
-
     def _get_package_size(self, head: Version) -> int:
         return head.package_size or self._context.codec.layout.file_size
 
@@ -267,8 +257,6 @@ class MergeTracker:
             return
         attempt.failed_roots[clinic] = message.reason
         fleet, merge = self._context.fleet, self._find_merge(attempt)
-        if message.reason.startswith("disk_full"):
-            fleet.record_refused_plan(clinic)
         # A plan without terms is a migration's.
         if merge or not attempt.terms:
             fleet.record_problem(
@@ -288,12 +276,6 @@ class MergeTracker:
             if self._context.fleet.now >= deadline or not self._list_author_only_pins(lineage):
                 del self._retries[lineage]
                 send_plan()
-        if self._awaiting_space and not self._retention.is_step_due():
-            for lineage in sorted(
-                self._awaiting_space, key=lambda key: self._state.lineages[key].merged_round
-            ):
-                if not self._is_space_in_use():
-                    self._awaiting_space.pop(lineage)()
         for merge in list(self._merges.values()):
             self._advance_merge(merge)
 
@@ -301,7 +283,6 @@ class MergeTracker:
         for merge in self._merges.values():
             self._registry.end_attempt(merge.attempt)
         lineages, self._merges, self._retries = sorted(self.list_merging_lineages()), {}, {}
-        self._awaiting_space.clear()
         for lineage in lineages:
             self._on_outcome(MergeOutcome(lineage, failure=reason))
 
@@ -391,11 +372,7 @@ class MergeTracker:
     def _replan_merge(self, merge: _Merge, reason: str) -> None:
         lineage = merge.plan.lineage
         self._registry.end_attempt(self._merges.pop(lineage).attempt)
-        # A plan that has found a full root does not count, because the next one has other roots.
-        plan_count = merge.plan_count + (
-            not any(map(self._context.fleet.is_at_limit, merge.attempt.failed_roots))
-        )
-        if plan_count <= _MAX_PLANS:
+        if (plan_count := merge.plan_count + 1) <= _MAX_PLANS:
             self.start_merge(lineage, merge.saved_share, frozenset(merge.excluded), plan_count)
         else:
             self._on_outcome(MergeOutcome(lineage, failure=reason))

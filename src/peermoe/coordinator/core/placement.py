@@ -130,7 +130,7 @@ class Placement:
                 self._update_load(group, 0 if group.index else len(groups) - 1)
         members = self._fleet.members
         peers = sorted(
-            filter(self._fleet.can_hold, self._peers), key=lambda name: -members[name].bandwidth_mbps
+            filter(self._fleet.can_accept, self._peers), key=lambda name: -members[name].bandwidth_mbps
         )
         # A large group is the first to get a fast peer that has become free.
         for group in sorted(chain.from_iterable(self._groups.values()), key=lambda group: -group.load):
@@ -149,7 +149,7 @@ class Placement:
             # An absent peer leaves the heap until it returns, so that a mass failure costs no scans.
             if members[name].is_live and entry == self._rank_peer(name) and entry not in popped:
                 popped.add(entry)
-                if name not in excluded and self._fleet.can_hold(name):
+                if name not in excluded and self._fleet.can_accept(name):
                     chosen.append(name)
         for entry in popped:
             heapq.heappush(self._heap, entry)
@@ -184,19 +184,11 @@ class Placement:
         offset = rotation % rates.count(rates[0]) if rates else 0
         return fleet.domains.spread_names(names[offset:] + names[:offset])
 
-    def choose_roots(self, count: int, roots: Collection[str], excluded: Collection[str]) -> list[str]:
-        """Complete `roots`. The reserves of full clinics are used once no retention step frees space."""
-        fleet, chosen = self._fleet, self.choose_further_peers(count, roots, excluded)
-        if len(chosen) < count and self._state.retention_limit == 0:
-            names = sorted(fleet.inbound_names.difference(excluded))
-            chosen += [name for name in names if fleet.has_reserve(name)][: count - len(chosen)]
-        return chosen
-
-    def complete_roots(self, preferred: list[str]) -> list[str]:
-        """Return a plan's first roots. With an empty retention window, a third result has no space."""
-        root_count = 2 if self._state.retention_limit == 0 else ROOT_COUNT
-        roots = self._fleet.domains.spread_names(preferred)[:root_count]
-        return roots + self.choose_roots(2 - len(roots), roots, roots)
+    def complete_roots(self, preferred: list[str], excluded: Collection[str] = ()) -> list[str]:
+        """Return a plan's first roots. Under a retention limit, a third result has no space."""
+        root_count = ROOT_COUNT if self._state.retention_limit is None else 2
+        roots = self._fleet.domains.spread_names([name for name in preferred if name not in excluded])
+        return roots[:root_count] + self.choose_further_peers(2 - len(roots), roots, excluded)
 
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.
@@ -379,13 +371,13 @@ class Placement:
         fleet, candidates = self._fleet, group.candidates
         if (
             len(candidates) < _CANDIDATE_COUNT
-            or not fleet.can_hold(*candidates)
+            or not fleet.can_accept(*candidates)
             or group.arrival_count != self._arrival_count
             or fleet.domains.needs_other_domain(candidates[:2])
         ):
             # A substitute replaces a lost holder, because uploads have already turned to it.
             kept = (name for name in candidates if name in group.holders or not fleet.members[name].is_slow)
-            self._set_candidates(group, list(filter(fleet.can_hold, kept)))
+            self._set_candidates(group, list(filter(fleet.can_accept, kept)))
         return group.candidates
 
     def _set_candidates(self, group: _Group, names: list[str]) -> None:

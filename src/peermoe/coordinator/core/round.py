@@ -44,8 +44,6 @@ class _LineageRound:
     stage: _Stage = _COLLECTING
     weights: dict[str, int] = field(default_factory=dict)
     unsaved: set[str] = field(default_factory=set)
-    # Authors that have withdrawn a declared contribution from the round, and keep repeating its upload.
-    blocked_authors: set[str] = field(default_factory=set)
     # contribution id -> its author, for this round's work on an older base
     stale_authors: dict[str, str] = field(default_factory=dict)
 
@@ -329,7 +327,6 @@ class Round:
         # Late work for an earlier round does not replace this round's contribution.
         if participant and (message.round == self.number or clinic in head.authors):
             self._stop_awaiting_save(clinic, participant, entry)
-            entry.blocked_authors.discard(clinic)
             if is_saved:
                 participant.result.saved_s = self.elapsed_s
                 if base_version != head.number:
@@ -348,8 +345,6 @@ class Round:
             self._not_serving.add(clinic)
         else:
             entry = self._lineages[self._state.get_lineage(clinic, message.expert)]
-            if clinic in entry.unsaved and message.expert not in participant.untrained:
-                entry.blocked_authors.add(clinic)
             self._stop_awaiting_save(clinic, participant, entry)
 
     def handle_served(self, clinic: str, experts: Iterable[int]) -> None:
@@ -392,10 +387,7 @@ class Round:
             return
         self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
         for lineage, entry in collecting.items():
-            if is_overdue or (
-                entry.unsaved <= unawaited
-                and (entry.blocked_authors <= unawaited or not self._merges.is_freeing_space())
-            ):
+            if is_overdue or entry.unsaved <= unawaited:
                 self._seal_lineage(lineage, entry)
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")

@@ -8,6 +8,7 @@ from functools import partial
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.attempts import AttemptRegistry
+from peermoe.coordinator.core.capacity import choose_fitting_experts
 from peermoe.coordinator.core.clipping import ClippingMonitor
 from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
 from peermoe.coordinator.core.connections import request_connections
@@ -18,7 +19,6 @@ from peermoe.coordinator.core.migration import MigrationTracker
 from peermoe.coordinator.core.moves import MoveTracker
 from peermoe.coordinator.core.reconnections import ReconnectionWindow
 from peermoe.coordinator.core.releases import rotate_checkpoints
-from peermoe.coordinator.core.retention import RetentionLimiter
 from peermoe.coordinator.core.round import Round
 from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
@@ -59,9 +59,8 @@ class Scheduler:
         has_taken_over: bool = False,
     ) -> None:
         self.attempts = AttemptRegistry(context)
-        self.retention = RetentionLimiter(context)
         self._clipping = ClippingMonitor(context)
-        self.merges = MergeTracker(context, self.attempts, self.retention, self._handle_outcome)
+        self.merges = MergeTracker(context, self.attempts, self._handle_outcome)
         self._migrations = MigrationTracker(context, self.attempts)
         self.moves = MoveTracker(context)
         self._reconnections = ReconnectionWindow(context.fleet, config.interval_s)
@@ -86,6 +85,7 @@ class Scheduler:
         self._delayed_until = self._fleet.now
         self._closing: _Closing | None = None
         self._upload_order = list(range(self._state.genesis.model.expert_count))
+        self._fitting_experts: set[int] | None = None
         self._next_open_at = self._fleet.now
         # The operator has asked for this round, so it ignores the interval.
         self._requested_round = 0
@@ -393,6 +393,7 @@ class Scheduler:
             self._context.placement.rebalance_groups()
         if self._state.genesis.is_masked:
             self._context.authors.start_round(record.training, self._is_round_resumed)
+        self._fitting_experts = choose_fitting_experts(self._context)
         sample_size = (self.shared_sample_size or 0) if record.training else 0
         self.shared_sample, self.unmasking_keys = choose_sample(live, record.round, sample_size)
         for member in self._fleet.members.values():
@@ -404,6 +405,8 @@ class Scheduler:
         order = list(self._upload_order) if current.record.training else []
         if self._state.genesis.is_masked:
             order = list(filter(partial(self._context.authors.is_trainable, clinic), self._upload_order))
+        if self._fitting_experts is not None:
+            order = [expert for expert in order if expert in self._fitting_experts]
         # A restarted clinic has forgotten what it trained in this round, and may select other experts.
         max_count = None
         if (participant := current.participants.get(clinic)) and participant.experts:

@@ -20,10 +20,10 @@ class SurplusCollector:
         self._repairer = repairer
         self._experts = itertools.cycle(sorted(context.state.versions))
 
-    def release_surplus(self, busy_experts: Collection[int], count: int = _EXPERTS_PER_CALL) -> None:
-        """Visit the next `count` experts. A root of `busy_experts` may hold an uncommitted result."""
+    def release_surplus(self, busy_experts: Collection[int]) -> None:
+        """Visit the next experts. A root of `busy_experts` may hold an uncommitted result."""
         state, holdings = self._context.state, self._context.holdings
-        for expert in itertools.islice(self._experts, min(count, len(state.versions))):
+        for expert in itertools.islice(self._experts, min(_EXPERTS_PER_CALL, len(state.versions))):
             for blob in list_public_blobs(state, expert):
                 if expert in busy_experts:
                     # With back-to-back rounds, an expert can stay busy indefinitely.
@@ -31,10 +31,8 @@ class SurplusCollector:
                         self._trim_holders(blob)
                 elif self._trim_holders(blob):
                     self._discard_copies(blob)
-            # The shared weights are stored before their commit, outside any plan.
-            if state.retention_limit is not None and expert >= 0 and expert not in busy_experts:
-                holdings.discard_uncommitted(expert)
-                holdings.discard_contribution_copies(expert)
+        if state.retention_limit is not None:
+            holdings.free_space(busy_experts)
 
     def _discard_copies(self, blob: LiveBlob) -> None:
         replicas = self._repairer.replicas

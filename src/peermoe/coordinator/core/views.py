@@ -199,6 +199,10 @@ class CoreView:
     def list_reachable_clinics(self) -> list[str]:
         return list(filter(self._context.fleet.is_reachable, self._context.fleet.members))
 
+    def has_capacity(self, clinic: str) -> bool:
+        """Whether it has declared one."""
+        return clinic in self._fleet.capacities
+
     def list_version_digests(self, expert: int) -> list[str]:
         """Return those of the blobs of the expert's retained and released versions."""
         is_known = expert in self.state.versions

@@ -91,8 +91,9 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
         )
     if status.retention_limit is not None:
         warnings.append(
-            f"The clinics have reached `disk_limit_mb`, so versions have no third copy, and a rollback to a "
-            f"round reaches back {status.retention_limit} merges. Raise the limit, or delete releases."
+            "`disk_limit_mb` leaves no room for third copies, and a rollback to a round reaches back "
+            f"{status.retention_limit} merges. Merges stop if heads and releases fill it. Raise the limit, "
+            "or delete releases."
         )
     if status.disk_fault:
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")

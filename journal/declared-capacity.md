@@ -1,0 +1,31 @@
+# Declared capacity
+
+The testers were models.
+
+## Problem
+
+The coordinator learned of a full disk from a refusal, and then shortened the retention window by one merge a second. Merges and seals waited for that loop, and the store guessed how much of its reserve
+to give up. Three known issues followed: stalled merges, a higher limit that admitted less, and contributions that missed their round.
+
+## Decision
+
+A clinic declares its limit, and the coordinator counts the bytes of its pins. The window is a function of the capacities and the ledger, so it shrinks before any refusal. A root gets a merge only if the result fits.
+
+| Simulated: 8 clinics, 8 experts, 10 rounds | Result |
+|---|---|
+| 25 kB limits, unmasked | All 64 contributions of each round merge, without a refusal |
+| 25 kB, masked, any number of experts a round | 37 to 45 merge in a round, and 4 to 16 stay behind |
+| The same, and a round trains only the experts that fit | 24 merge, and none stays behind |
+| 12 kB, masked, likewise | 8 merge in every round |
+
+The second row merges more, but its rounds take up to 5.7 s instead of 1.6 s, and at lower limits it stops for good: each expert gets one or two contributions, which no batch may open and nothing releases.
+
+## Wrong guesses
+
+| Guess | What happened | Fix |
+|---|---|---|
+| The store needs no reserve once the coordinator counts | API deltas need no assignment, and could fill every holder | Contributions leave room for one merge, without exceptions |
+| A release frees space at once | It waited 2.5 s for another frame, so holders had twice the counted bytes | It is not deferred for a clinic with a limit |
+| A refusal at the limit may start the back-off of a full disk | Rejected by reading: it would exclude the only roots for 30 s | The problem `disk_limit` has none |
+
+Heads and releases that leave no two clinics room for a merge still stop merges. No rule can free them, so status names the remedy.
