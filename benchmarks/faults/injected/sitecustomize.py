@@ -12,10 +12,12 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.author import Author
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.latest import LatestChannel
+from peermoe.coordinator.core import batches
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.sessions import Sessions
 from peermoe.ledger.records import VersionRolledBack
 from peermoe.ledger.state import LedgerState
+from peermoe.masking.batches import is_batch_concealing
 from peermoe.serving.versions import ServedVersion
 
 CHUNK_BYTES = 32 << 10
@@ -43,6 +45,22 @@ def inject_one_holder() -> None:
     wrap_method(Holder, "_store_and_forward", store_and_discard)
 
 
+def scale_masked_terms(factor: int) -> None:
+    """The plans give one masked contribution in four another multiplier than its batch has in the ledger."""
+    original = batches.create_batch_node
+
+    def create_node(terms: Any, unit: float, *arguments: Any) -> Any:
+        # At twice the unit, the multipliers' sum stays within its limit.
+        multipliers = [term.multiplier * (factor if term.digest[0] < "4" else 1) // 2 + 1 for term in terms]
+        if not is_batch_concealing([term.clinic for term in terms], multipliers):
+            return original(terms, unit, *arguments)
+        pairs = zip(terms, multipliers, strict=True)
+        scaled = [msgspec.structs.replace(term, multiplier=multiplier) for term, multiplier in pairs]
+        return original(scaled, 2 * unit, *arguments)
+
+    batches.create_batch_node = create_node  # type: ignore[assignment]
+
+
 def inject_double_merge() -> None:
     """Both roots add one contribution in 16 twice, so their digests agree and the ledger looks correct."""
 
@@ -50,6 +68,7 @@ def inject_double_merge() -> None:
         original(self, total, [*terms, *(term for term in terms if is_affected(term[0]))])
 
     wrap_method(UpdateCodec, "add_contributions", add_twice)
+    scale_masked_terms(2)
 
 
 def inject_lost_contribution() -> None:
@@ -59,6 +78,7 @@ def inject_lost_contribution() -> None:
         original(self, total, [term for term in terms if not is_affected(term[0])])
 
     wrap_method(UpdateCodec, "add_contributions", skip_terms)
+    scale_masked_terms(0)
 
 
 def inject_dropped_remainders(is_rollback: bool) -> None:
@@ -103,11 +123,12 @@ def inject_accepted_fork() -> None:
 def inject_expert_bytes() -> None:
     """Authors also upload each contribution to the coordinator: the first half of a relay."""
 
-    def upload_to_coordinator(self: Any, original: Any, submission: Any, data: Any) -> Any:
+    def upload_to_coordinator(self: Any, original: Any, submission: Any, blob: Any) -> Any:
+        data = blob.offer.transfer.data
         if self._context.link.is_welcomed:
             for start in range(0, len(data), CHUNK_BYTES):
                 self._context.link.connection.send_notification(bytes(data[start : start + CHUNK_BYTES]))
-        return original(self, submission, data)
+        return original(self, submission, blob)
 
     def accept_upload(self: Any, original: Any, connection: Any, body: bytes) -> None:
         if not isinstance(msgspec.msgpack.decode(body), bytes):
