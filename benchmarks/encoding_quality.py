@@ -1,6 +1,8 @@
 """Accuracy and bytes of an encoding on PyTorch models that do not favour low rank. See docs/pytorch.md.
 
 python -m benchmarks.encoding_quality {adam,sgd} {float32,int4,lowrank} SEED [BANKING77_DIRECTORY]
+
+With `lowrank/8` as the encoding, the model declares an eighth of each matrix as its rank.
 """
 
 import functools
@@ -62,7 +64,7 @@ class TwoLayerMoe(nn.Module):
         return self.head(output)
 
 
-def create_model(labels: Sequence[str], optimizer: str, seed: int) -> TorchModel:
+def create_model(labels: Sequence[str], optimizer: str, seed: int, ratio: int) -> TorchModel:
     return TorchModel(
         Declaration(
             name="two-layer-moe",
@@ -73,6 +75,7 @@ def create_model(labels: Sequence[str], optimizer: str, seed: int) -> TorchModel
             shared=["head.*"],
             experts=["tables.{expert}.*", "first.{expert}.*", "second.{expert}.*"],
             create_optimizer=OPTIMIZERS[optimizer],
+            ranks={"tables.*": BUCKET_COUNT // ratio, "*.weight": 4 * WIDTH // ratio},
             seed=seed,
         )
     )
@@ -84,7 +87,8 @@ def measure_encoding(optimizer: str, encoding: str, seed: int, banking77: Path |
         if banking77
         else generate_dataset("first", "skew", CLINIC_COUNT, seed)
     )
-    model = create_model(dataset.labels, optimizer, seed)
+    encoding, _, ratio = encoding.partition("/")
+    model = create_model(dataset.labels, optimizer, seed, int(ratio or 1))
     matcher = create_matcher("usage", model.spec)
     network = SimulatedNetwork(model, create_aggregator(model.spec), matcher, Settings(encoding, seed))
     for clinic in dataset.clinics:

@@ -165,12 +165,18 @@ class Trainer(Protocol):
         """Return the routed note count of every expert that this clinic uses."""
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        """Return the example count of each expert to train in this round, without side effects."""
+        """Return the example count of each expert to train in this round, without side effects.
+
+        It is also called for the next round, as a forecast. An expert that few clinics forecast is omitted.
+        """
 
     def train_experts(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> Iterator[ExpertUpdate]:
-        """Yield deltas in the order of `experts`. Each is uploaded while the next one trains."""
+        """Yield deltas in the order of `experts`. Each is uploaded while the next one trains.
+
+        `experts` may lack selected ones, and include one whose batch needs a further author.
+        """
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
