@@ -70,6 +70,8 @@ apart, and no optimiser can give that back. Only new bases do. Error feedback th
 dense buffer for each expert and clinic, so it was not built. SGD still loses 9 points at this ratio: its deltas are sparse, and want the unbiased gain, at which
 Adam's noise dominates. A gain that follows the delta's sparsity is the next idea.
 
+Through the codec and the later merge rule, the same models scored 66.9 and 66.0, against 70.8 and 78.0 under `float32`.
+
 The scale is the ratio of the two norms, at most the root of the group size, so a delta that already lies on the basis is unchanged.
 The first default gave every expert 327,680 coordinates, which would have projected this model's table to an eighth. The limit is now for a round, so
 a model with few experts stays dense and learns exactly as before.

@@ -30,3 +30,19 @@ often than their note counts suggest, and forecast its next selection exactly.
 
 Five authors of 60 clinics cost 0.8 / 0.5 points (one seed), and of 200 clinics 0.2 on `hot-rare` and 0.3 on `conflict`. Networks of 40 to 100 clinics
 are the worst case: they need five authors, and most have too many notes for the personal weights. Unordered labels were not measured.
+
+## The gap on `iid`
+
+With 200 clinics and three seeds, the first generator's `iid` fell from 82.2 to 81.3, more than any other scenario. **Wrong guess:** that its small clinics
+leave rare experts without authors.
+
+| Seed 104 | Accuracy |
+|---|---|
+| Before masks | 84.06 |
+| Now | 83.32 |
+| Any author count; three authors; three notes for a contribution | 83.43; 83.39; 83.36 |
+| Exact merges | 83.27 |
+| Without the [limit on a clinic's influence](faulty-clinic.md) | 83.86 |
+| With it, and the other coefficients raised to restore the step's length | 83.30 |
+
+The limit causes most of it, and not by shortening the step. The updates that it cuts seem to be the informative ones. This remains open.
