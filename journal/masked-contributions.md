@@ -96,4 +96,5 @@ Milliseconds for one contribution, on one core of a shared AMD EPYC, with the sa
 | 110,000 | 1.8 | 1.0 | 0.27 | 0.11 |
 | 436,000 | 7.2 | 3.9 | 1.0 | 0.39 |
 
-Each group is a batch of its own, so a holder's work follows its group, whether the expert has 24 authors or 1,000.
+Each group is a batch of its own, so a holder's work follows its group, whether the expert has 24 authors or 1,000. An opened sum travels as 32-bit integers, half the bytes of
+an unmasked partial sum, and the reduction tree limits how many of them one peer receives.

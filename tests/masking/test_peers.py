@@ -236,3 +236,15 @@ async def test_a_batch_without_two_shares_names_an_unavailable_contribution(tmp_
         with pytest.raises(RefusalError) as error:
             await peers["a"].reducer.sum_node(batch)
         assert error.value.code == UNAVAILABLE_CODE
+
+
+async def test_a_tree_of_opened_sums_equals_the_sum_of_all_batches(tmp_path):
+    async with open_peers(tmp_path) as peers:
+        groups = ["abc", "cde", "eab", "bcd", "dea"]
+        contributions = [await peers.upload_contribution(index, groups[index // 3]) for index in range(15)]
+        batches = [
+            peers.create_batch(contributions[index : index + 3], [1, 2, 3]) for index in range(0, 15, 3)
+        ]
+        root = build_reduction([], ["z"], 3, 1, batches=batches)
+        assert len(root.children) == 2
+        check_sum(await peers["z"].reducer.sum_node(root), contributions, [1, 2, 3] * 5)

@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from peermoe.blobs.codec import MAX_MAGNITUDE
+from peermoe.blobs.codec import MAX_MAGNITUDE, Buffer
 from peermoe.blobs.download import Transfer, create_transfer
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.mask_sums import MaskSums
@@ -21,7 +21,7 @@ from peermoe.blobs.plan import UNAVAILABLE_CODE, Batch, SumNode, Term, compute_p
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
-from peermoe.masking.batches import decode_sum
+from peermoe.masking.batches import decode_sum, read_opened_sum
 from peermoe.masking.contribution import MaskedBlob
 from peermoe.masking.ring import RingVector
 from peermoe.runtime.crash_points import reach_crash_point
@@ -99,12 +99,14 @@ class Reducer:
         total, contribution_ids = self._codec.create_sum(), [term.contribution_id for term in node.terms]
         try:
             if node.batch:
-                await self._open_batch(total, node, node.batch, priority)
+                await self.run_pass(
+                    1, self._add_sum, total, node, await self._open_batch(node, node.batch, priority)
+                )
             else:
                 await self._add_terms(node.terms, partial(self._add_contributions, total), priority)
-            while sums:
+            for child in node.children:
                 result = await sums.popleft()
-                await self.run_pass(1, self._codec.add_sum, total, result.transfer.data)
+                await self.run_pass(1, self._add_sum, total, child, result.transfer.data)
                 contribution_ids.extend(result.contribution_ids)
             return Sum(total, contribution_ids)
         finally:
@@ -118,7 +120,19 @@ class Reducer:
         )
         add_terms(total, [(blob, term.coefficient) for term, blob in zip(terms, blobs, strict=True)])
 
-    async def _open_batch(self, total: UpdateSum, node: SumNode, batch: Batch, priority: int) -> None:
+    def _add_sum(self, total: UpdateSum, node: SumNode, blob: Buffer) -> None:
+        if not node.batch:
+            self._codec.add_sum(total, blob)
+            return
+        opened = read_opened_sum(blob, self._mask_sums.get_shape(node))
+        self._codec.add_integers(total, node.batch.generation, opened.values, opened.unit)
+        # A sum of only some terms' buffers would be a second sum.
+        if not any(term.omits_buffers for term in node.terms):
+            buffers = opened.buffers.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
+            self._codec.add_buffers(total, buffers, 1.0)
+
+    async def _open_batch(self, node: SumNode, batch: Batch, priority: int) -> bytes:
+        """Return the sum as its integers, which take half the bytes of a partial sum."""
         shape = self._mask_sums.get_shape(node)
         masked = RingVector.create_zeros(shape)
 
@@ -126,19 +140,14 @@ class Reducer:
             for term, blob in zip(terms, blobs, strict=True):
                 masked.add_vector(MaskedBlob(blob, shape).read_vector(), term.multiplier)
 
-        def add_opened_sum(mask_sum: RingVector) -> None:
+        def remove_masks(mask_sum: RingVector) -> bytes:
             masked.add_vector(mask_sum, -1)
-            opened = decode_sum(masked, sum(term.multiplier for term in node.terms), batch.unit)
-            self._codec.add_integers(total, batch.generation, opened.values, opened.unit)
-            # A sum of only some terms' buffers would be a second sum.
-            if not any(term.omits_buffers for term in node.terms):
-                buffers = opened.buffers.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
-                self._codec.add_buffers(total, buffers, 1.0)
+            return decode_sum(masked, sum(term.multiplier for term in node.terms), batch.unit).encode_sum()
 
         mask_sum = asyncio.ensure_future(self._mask_sums.obtain_mask_sum(node))
         try:
             await self._add_terms(node.terms, add_masked_terms, priority)
-            await self.run_pass(1, add_opened_sum, await mask_sum)
+            return await self.run_pass(1, remove_masks, await mask_sum)
         finally:
             discard_futures([mask_sum])
 
@@ -186,7 +195,8 @@ class Reducer:
         return result or await self._encode_node(node, priority)
 
     async def _request_from_reducers(self, node: SumNode, priority: int) -> _EncodedSum | None:
-        is_redundant = self._codec.typical_sum_size <= MAX_SMALL_SUM_BYTES
+        sum_size = self._mask_sums.get_shape(node).size if node.batch else self._codec.typical_sum_size
+        is_redundant = sum_size <= MAX_SMALL_SUM_BYTES
         for peers in [node.reducers] if is_redundant else zip(node.reducers):
             requests = [
                 self._tasks.start_task(self._request_partial_sum(peer, node, priority)) for peer in peers
@@ -232,6 +242,10 @@ class Reducer:
             blob = self._codec.encode_sum(total)
             return create_transfer(blob, priority)
 
+        if node.batch:
+            blob = await self._open_batch(node, node.batch, priority)
+            transfer = await self.run_pass(1, create_transfer, blob, priority)
+            return _EncodedSum(transfer, [term.contribution_id for term in node.terms])
         async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
             total, contribution_ids = await self.sum_node(node, priority)
             return _EncodedSum(await self.run_pass(1, encode_sum, total), contribution_ids)
@@ -239,7 +253,7 @@ class Reducer:
     def _is_local_leaf(self, node: SumNode) -> bool:
         """Whether this node holds all inputs of `node`, so that a paused peer cannot block its slot."""
         name = self._exchange.endpoint.identity.name
-        return not (node.children or node.batch) and all(
+        return not node.children and all(
             any(peer.name == name for peer in term.holders) for term in node.list_terms()
         )
 

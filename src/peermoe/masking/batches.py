@@ -38,6 +38,18 @@ class OpenedSum(NamedTuple):
     unit: float
     buffers: NDArray[np.float64]
 
+    def encode_sum(self) -> bytes:
+        return np.array([self.unit, *self.buffers], "<f8").tobytes() + self.values.tobytes()
+
+
+def read_opened_sum(data: bytes | memoryview, shape: Shape) -> OpenedSum:
+    """Raises ValueError unless `data` is a finite sum of `shape`."""
+    floats = np.frombuffer(data, "<f8", 1 + shape.buffer_count)
+    values = np.frombuffer(data, "<i4", offset=floats.nbytes)
+    if len(values) != shape.value_count or not np.isfinite(floats).all():
+        raise ValueError(f"expected a finite sum of {shape.value_count} values, found {len(values)}")
+    return OpenedSum(values, float(floats[0]), floats[1:])
+
 
 def limit_coefficients(
     clinics: Sequence[str], coefficients: Sequence[float], units: Sequence[float]
