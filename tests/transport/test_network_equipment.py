@@ -17,11 +17,10 @@ from peermoe.transport.connection import BulkData
 from peermoe.transport.inflows import Inflow
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import PEERMOE
-from tests.support.deployment import Deployment
+from tests.support.deployment import SMALL_MODEL, Deployment
 from tests.support.tcp_proxy import run_tcp_proxy
 from tests.transport.nodes import find_free_address, open_network
 
-MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "used_expert_count=3")
 STRANGER_PAYLOADS = (b"", b"GET / HTTP/1.1\r\n\r\n", b"\x16\x03\x01\x02\x00")
 
 
@@ -36,7 +35,17 @@ def without_capabilities(monkeypatch):
 
 def test_unprivileged_cluster_trains_through_one_port_of_a_load_balancer(tmp_path, without_capabilities):
     _, port = split_address(find_free_address())
-    options = ("--port", port, "--enrolment-port", port, "--witnesses", 3, "--round-interval", 1, *MODEL)
+    options = (
+        "--port",
+        port,
+        "--enrolment-port",
+        port,
+        "--witnesses",
+        3,
+        "--round-interval",
+        1,
+        *SMALL_MODEL,
+    )
     with Deployment(tmp_path, *options, clinic_count=3) as deployment, contextlib.ExitStack() as cleanup:
         backend_address = deployment.coordinator_host, port
         config_file = deployment.get_config_file(COORDINATOR)
@@ -67,7 +76,7 @@ def test_unprivileged_cluster_trains_through_one_port_of_a_load_balancer(tmp_pat
 
 
 def test_revoked_key_delays_no_other_client_at_its_address(tmp_path):
-    with Deployment(tmp_path, "--witnesses", 3, *MODEL, clinic_count=4) as deployment:
+    with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=4) as deployment:
         deployment.start_founders(3)
         name = deployment.clinic_names[-1]
         deployment.join_clinic(name, deployment.invite_clinics(name)[name])
