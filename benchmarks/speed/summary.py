@@ -92,7 +92,7 @@ def describe_tiers(run: Run) -> Iterator[str]:
     numbers, interval = [item.round for item in run.counted_reports], run.get_counted_interval()
     columns = "tier,trained,saved,served,all current,least included,CPU %,up Mbps,down Mbps,write MB/round"
     rows: list[list[object]] = [[*columns.split(","), "anonymous MB", "disk GB"]]
-    servers = {name: [name] for name in run.nodes if name not in run.workload.links}
+    servers = {name: [name] for name in run.nodes if name not in run.plan.list_links()}
     for tier, names in (run.tiers | servers).items():
         clinics = [clinic for number in numbers for clinic in _list_unpaused(run, number, names)]
         nodes = [run.nodes[name] for name in names]
