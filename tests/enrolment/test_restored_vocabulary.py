@@ -30,6 +30,7 @@ def create_model(directory, network_vocabulary, setting=None):
         notes=NoteFormat(),
         vocabulary=setting,
         state_directory=directory,
+        role="clinic",
         model_factory=None,
         encoder_directory=None,
     )
