@@ -22,8 +22,8 @@ lineage's last save, so it usually costs no commit of its own, and delays the op
 | Choose the sum's scale at each plan | A stalled batch could then get a staleness discount, but the ledger could check only proportions. Stalls are rare, and exact coefficients let the audit compare for equality. |
 | Reseal the rest of a batch whose term was destroyed | Nobody can prove that the first sum was never opened. It takes two lost disks, and the whole batch is retired. |
 
-A coefficient may exceed 1 for a contribution so small that its multiplier is the minimum of 1. Lowering the sum's unit instead would let one clinic
-with a tiny unit shrink the whole batch.
+A multiplier is at least 1, so a contribution that is a thousand times smaller than the others would get a coefficient above 1. That was allowed at first, but breaks the documented range.
+Lowering the sum's unit instead lets one tiny contribution scale its whole batch down. It is therefore sealed with the two smallest others, if three clinics remain for a second batch.
 
 **A wrong guess.** Omitting a stalled batch from later plans seemed enough. In a simulated 5/7 split of the peers, a batch was sealed across both sides before the split was
 known, and its lineage merged nothing until the links returned: five of the seven had used their one contribution on the head. After two rounds without a merge, such a head now gets an

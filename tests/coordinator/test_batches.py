@@ -24,7 +24,7 @@ from tests.ledger.builders import create_digest, create_genesis
 
 
 class MaskedNetwork(Driver):
-    def __init__(self, clinic_count=6, config=None, domains=(), fold_interval=0):
+    def __init__(self, clinic_count=6, config=None, domains=(), fold_interval=0, start_delay_s=1.5):
         self.genesis = msgspec.structs.replace(create_genesis(masking=True), encoding="lowrank")
         self.records, self.messages = [], []
         self.genesis = replace(self.genesis, model=replace(self.genesis.model, fold_interval=fold_interval))
@@ -34,16 +34,17 @@ class MaskedNetwork(Driver):
         self.domains = dict(zip(self.names, domains, strict=False))
         # clinic -> pin -> its report
         self.reports = {name: {} for name in self.names}
-        self.start_coordinator()
+        self.start_coordinator(start_delay_s)
 
-    def start_coordinator(self):
+    def start_coordinator(self, delay_s=1.5):
         state = self.replay_records() if self.records else create_state(self.genesis)
         matcher = create_matcher("usage", self.genesis.model)
         self.machine = CoordinatorMachine(state, self.config, matcher, self.now)
         self.view, self.state, self.messages = self.machine.view, state, []
         for name in self.names:
             self.open_session(name)
-        self.advance_time(1.5)
+        self.send_messages(None)
+        self.advance_time(delay_s)
 
     def open_session(self, name):
         held, key = list(self.reports[name].values()), name.encode().ljust(32)
@@ -70,12 +71,12 @@ class MaskedNetwork(Driver):
         self.reports[name][held.pin] = held
         self.send_messages(name, held)
 
-    def declare_contribution(self, author, key_holders=None, norm=1.0, label=""):
+    def declare_contribution(self, author, key_holders=None, norm=1.0, label="", unit=2.0**-12):
         head = self.state.get_head(self.state.get_lineage(author, 0))
         if key_holders is None:
             key_holders = [peer.name for peer in self.get_latest(control.Assignment)[author].holders[0]]
         declaration = control.Declaration(0, head.number, head.digest, create_digest((author, label)), 10)
-        masking = records.Masking(tuple(key_holders), 2.0**-12, head.generation)
+        masking = records.Masking(tuple(key_holders), unit, head.generation)
         declaration = replace(declaration, masking=masking, norm=norm)
         pin = declaration.get_pin(author)
         self.reports[author][pin] = control.Held(pin, known_seeds=7)
@@ -224,6 +225,33 @@ def test_merge_lists_the_sealed_multipliers_and_authorises_only_holders(sealed):
     (version,) = sealed.list_records(records.VersionCommitted)
     assert [entry.coefficient for entry in version.contributions] == pytest.approx([3**-0.5] * 3, rel=0.01)
     assert not sealed.state.lineages[0].batches
+
+
+@pytest.mark.parametrize(("author_count", "unaffected_count"), [(5, 0), (8, 5)])
+def test_tiny_contribution_has_no_coefficient_above_1_and_scales_down_few_others(
+    author_count, unaffected_count
+):
+    network = MaskedNetwork(11)
+    (tiny, *others), holders = network.names[:author_count], network.names[8:]
+    network.announce_experts([tiny, *others])
+    network.report_shares(
+        tiny, network.declare_contribution(tiny, holders, 2.0**-30, unit=2.0**-40), range(3)
+    )
+    network.save_contributions(others, holders)
+    network.complete_merge()
+    coefficients = [
+        item.coefficient for item in network.list_records(records.VersionCommitted)[0].contributions
+    ]
+    assert len(coefficients) == author_count and 0 < min(coefficients) <= max(coefficients) <= 1
+    assert sum(value > 0.1 for value in coefficients[1:]) == unaffected_count
+
+
+def test_first_round_gives_no_domain_two_key_shares():
+    network = MaskedNetwork(domains="xxyyzz", start_delay_s=0)
+    network.announce_experts(network.names)
+    for assignment in network.get_latest(control.Assignment).values():
+        shares = {(network.domains[peer.name], index % 3) for index, peer in enumerate(assignment.holders[0])}
+        assert len(shares) == len(dict(shares)) == 3
 
 
 def test_late_work_does_not_join_a_batch_after_a_failover(sealed):

@@ -37,8 +37,9 @@ def state():
         ({"contribution_ids": ("a:0:0", "a:0:0", "b:0:0")}, "listed once"),
         ({"contribution_ids": ("a:0:0", "b:0:0", "d:0:0")}, "not saved"),
         ({"multipliers": (1, 1)}, "one multiplier"),
-        ({"multipliers": (0, 1, 1)}, "comparable weight"),
-        ({"multipliers": (1000, 1, 1)}, "comparable weight"),
+        ({"multipliers": (0, 1, 1)}, "bad coefficient"),
+        ({"multipliers": (9, 3, 4)}, "bad coefficient"),
+        ({"multipliers": (1000, 1, 1), "unit": 2.0**-12}, "comparable weight"),
     ],
 )
 def test_invalid_batch_is_rejected(state, fields, rule):

@@ -63,8 +63,10 @@ def describe_seal_violation(record: BatchSealed, pending: Mapping[str, Pending])
         return "a contribution is unmasked or already sealed"
     if len({term.masking.generation for term in terms}) > 1:
         return "the contributions have different bases"
+    if not all(0 < value <= 1 for value in compute_batch_coefficients(record, pending).values()):
+        return "bad coefficient"
     is_concealing = is_batch_concealing([term.record.clinic for term in terms], record.multipliers)
-    return "" if is_concealing and record.unit > 0 else "a batch needs three clinics of comparable weight"
+    return "" if is_concealing else "a batch needs three clinics of comparable weight"
 
 
 def describe_merge_violation(

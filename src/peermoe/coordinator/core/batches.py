@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from functools import cache
 
 from msgspec.structs import replace
@@ -77,7 +77,7 @@ def plan_batches(
     for group in _partition_contributions(
         item for item in map(chain.pending.__getitem__, masked) if not item.batch
     ):
-        _seal_batch(context, group, [masked[item.record.contribution_id].coefficient for item in group])
+        _seal_batch(context, group, masked)
     nodes = []
     for batch in chain.batches.values():
         if batch.contribution_ids[0] not in masked:
@@ -104,12 +104,18 @@ def retire_lost_contribution(context: Context, lost: Pending) -> None:
             )
 
 
-def _seal_batch(context: Context, group: Sequence[Pending], coefficients: Sequence[float]) -> None:
+def _seal_batch(context: Context, group: Sequence[Pending], terms: Mapping[str, Term]) -> None:
+    coefficients = [terms[item.record.contribution_id].coefficient for item in group]
     clinics, units = [item.record.clinic for item in group], [item.masking.unit for item in group]
     limited = limit_coefficients(clinics, coefficients, units)
     multipliers, unit = choose_multipliers(limited, units, MAX_MULTIPLIER_SUM)
-    # Rounding must not raise a coefficient above 1, unless the term is a single step of the sum.
-    multipliers = [min(item, max(int(own / unit), 1)) for item, own in zip(multipliers, units, strict=True)]
+    # No coefficient may exceed 1, so a term with a smaller unit than the sum's scales its whole batch down.
+    if unit > min(units) and (parts := _separate_tiny_terms(group, unit)):
+        for part in parts:
+            _seal_batch(context, part, terms)
+        return
+    unit = min(unit, *units)
+    multipliers = [min(item, int(own / unit)) for item, own in zip(multipliers, units, strict=True)]
     if is_batch_concealing(clinics, multipliers):
         context.outbox.append_record(
             BatchSealed(
@@ -120,6 +126,15 @@ def _seal_batch(context: Context, group: Sequence[Pending], coefficients: Sequen
                 unit=unit,
             )
         )
+
+
+def _separate_tiny_terms(group: Sequence[Pending], unit: float) -> list[Sequence[Pending]]:
+    """Return the terms below `unit` with as few others as a batch needs, and the rest; or nothing."""
+    ordered = sorted(group, key=lambda item: item.masking.unit)
+    stop = sum(item.masking.unit < unit for item in group)
+    while _count_clinics(ordered[:stop]) < MIN_TERM_COUNT:
+        stop += 1
+    return [ordered[:stop], ordered[stop:]] if _count_clinics(ordered[stop:]) >= MIN_TERM_COUNT else []
 
 
 def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[Pending]]:

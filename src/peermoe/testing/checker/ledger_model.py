@@ -1,6 +1,5 @@
 """An independent model of the ledger, which reports each record that breaks a documented rule."""
 
-import math
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -309,11 +308,10 @@ class LedgerModel:
                 self.deferred_remainders[version.expert, key] = version.sequence
 
     def _merge_contribution(self, version: Version, contribution_id: str, coefficient: float) -> None:
-        contribution = self.unmerged.pop(contribution_id, None)
-        # A masked contribution is at least one step of its batch's sum, however small it is.
-        if not 0 < coefficient <= (math.inf if contribution and contribution.record.get("masking") else 1):
+        if not 0 < coefficient <= 1:
             self._reject_record("P2 coefficient_range", f"gives {contribution_id} coefficient {coefficient}")
         version.coefficients[contribution_id] = coefficient
+        contribution = self.unmerged.pop(contribution_id, None)
         if contribution is None:
             rule = "P2 merged_twice" if contribution_id in self.contributions else "P1 merged_unsaved"
             self._reject_record(rule, f"lists {contribution_id}, which is not saved and unmerged")
