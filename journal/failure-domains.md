@@ -21,4 +21,4 @@ and its nodes were replaced under new keys. The history of 32 rounds and 1,021 s
 With masks, 84 further schedules passed, and so did 115 s of load on real processes in which domains were paused, cut off, wiped and put back to old disks.
 
 **Open.** With 12 clinics and masks, the round in which a domain was killed included 95% of the others' contributions. One lineage was deferred, probably with fewer than three authors left.
-The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them; every clinic serves them meanwhile. Their unmaskers ignore domains.
+The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them; every clinic serves them meanwhile.

@@ -6,7 +6,9 @@ import random
 import pytest
 
 from peermoe.coordinator.core.domains import FailureDomains
+from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.outbox import Outbox
+from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.ledger import records
 from peermoe.ledger.state import RuleViolationError
 from tests.ledger.builders import build_commit, build_save, create_joined_state
@@ -61,3 +63,14 @@ def test_chosen_holders_pass_the_rule_and_span_as_many_domains_as_can_hold(count
             is_spread = len({declared[name] or name for name in reporters}) == expected_count
             assert (len(holders) == count) == is_spread
             assert state.domains.is_spread(holders, author)
+
+
+def test_unmaskers_of_the_shared_parts_span_domains_although_one_has_the_fastest_clinics():
+    domains = {f"clinic-{index}": ("north", "south", "west")[index // 4] for index in range(12)}
+    members = [
+        Member(name, uplink_mbps=1000 if domain == "north" else 20, unmasking_key=b"key")
+        for name, domain in domains.items()
+    ]
+    for round_number in range(5):
+        _, keys = choose_sample(members, round_number, 4, domains)
+        assert sorted(map(domains.get, keys)) == ["north", "south", "west"]

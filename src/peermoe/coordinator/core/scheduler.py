@@ -397,7 +397,9 @@ class Scheduler:
             self._context.authors.start_round(record.training, self._is_round_resumed)
         self._fitting_experts = choose_fitting_experts(self._context)
         sample_size = (self.shared_sample_size or 0) if record.training else 0
-        self.shared_sample, self.unmasking_keys = choose_sample(live, record.round, sample_size)
+        self.shared_sample, self.unmasking_keys = choose_sample(
+            live, record.round, sample_size, self._fleet.domains.declared
+        )
         for member in self._fleet.members.values():
             if member.is_connected:
                 self._send_round_open(self.round, member.name)

@@ -1,9 +1,10 @@
 """Chooses the clinics that send a shared update in a round, and the three that unmask their sum."""
 
 import random
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from peermoe.coordinator.core.fleet import Member
+from peermoe.data.links import spread_domains
 from peermoe.masking.shared_parts import UNMASKER_COUNT
 from peermoe.model.aggregation import MIN_TERM_COUNT
 
@@ -11,7 +12,9 @@ from peermoe.model.aggregation import MIN_TERM_COUNT
 _UNMASKER_POOL_SHARE = 0.1
 
 
-def choose_sample(live: Sequence[Member], round_number: int, size: int) -> tuple[set[str], dict[str, bytes]]:
+def choose_sample(
+    live: Sequence[Member], round_number: int, size: int, domains: Mapping[str, str]
+) -> tuple[set[str], dict[str, bytes]]:
     """Return the sample, and each unmasker's public key. Both are empty if the clinics are too few."""
     members = sorted(live, key=lambda member: member.name)
     candidates = sorted((member for member in members if member.unmasking_key), key=lambda m: -m.uplink_mbps)
@@ -23,4 +26,9 @@ def choose_sample(live: Sequence[Member], round_number: int, size: int) -> tuple
         max(UNMASKER_COUNT, int(_UNMASKER_POOL_SHARE * len(members))) - 1
     ].uplink_mbps
     pool = [member for member in candidates if member.uplink_mbps >= min_uplink_mbps]
-    return sample, {member.name: member.unmasking_key for member in generator.sample(pool, UNMASKER_COUNT)}
+    unmaskers = generator.sample(pool, UNMASKER_COUNT)
+    if domains:
+        # The fastest clinic of a further domain replaces a second one of the same.
+        ranked = dict.fromkeys([*unmaskers, *candidates])
+        unmaskers = spread_domains(ranked, lambda member: domains.get(member.name))[:UNMASKER_COUNT]
+    return sample, {member.name: member.unmasking_key for member in unmaskers}
