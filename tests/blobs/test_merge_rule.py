@@ -40,21 +40,29 @@ def test_the_mean_is_scaled_by_the_root_of_the_contributor_count_up_to_two():
 
 
 def test_coefficients_follow_example_counts_and_staleness():
-    first, second, stale, *_ = get_values([(10, 1.0, 0), (30, 1.0, 0), (10, 1.0, 3)] + [(10, 1.0, 0)] * 50)
+    first, second, stale, *_ = get_values([(10, 1.0, 0), (30, 1.0, 0), (10, 1.0, 3)] + [(10, 1.0, 0)] * 100)
     assert (second / first, stale / first) == pytest.approx((3, 0.5))
 
 
 def test_an_inflated_example_count_is_capped():
-    values = get_values([(10**9, 1.0, 0)] + [(20, 1.0, 0)] * 200)
+    values = get_values([(10**9, 1.0, 0)] + [(20, 1.0, 0)] * 300)
     assert values[0] / values[1] == pytest.approx(10)
 
 
-@pytest.mark.parametrize(("clinic_count", "limit"), [(4, 0.5), (10, 0.2), (24, 0.15)])
+@pytest.mark.parametrize(("clinic_count", "limit"), [(4, 0.5), (10, 0.2), (24, 0.1)])
 def test_one_clinic_adds_a_bounded_norm_over_all_its_contributions(clinic_count, limit):
     faulty = [MergeInput("faulty", 10**9, 3.8, 0), MergeInput("faulty", 10**9, 3.8, 0, is_external=True)]
     others = [MergeInput(f"clinic-{index}", 20, 2.0, 0) for index in range(clinic_count - 1)]
     first, second, *_ = compute_coefficients(faulty + others)
     assert 3.8 * (first.value + second.value) == pytest.approx(limit * 2.0)
+
+
+def test_large_clinic_keeps_more_weight_on_an_expert_that_few_train():
+    inputs = [MergeInput(f"clinic-{index}", 20 if index else 200, 2.0, 0) for index in range(24)]
+    values = [
+        compute_coefficients(inputs, NormContext(trainer_count=count))[0].value for count in (24, 48, 200)
+    ]
+    assert values == pytest.approx([0.1, 0.2, 0.4])
 
 
 def test_api_delta_on_an_untrained_expert_counts_as_one_of_all_trainers():

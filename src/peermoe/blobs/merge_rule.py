@@ -15,9 +15,9 @@ _CLIP_RATIO: Final = 3.0
 # An API contribution above this multiple of the trainers' typical norm is an outlier.
 _OUTLIER_RATIO: Final = 2.0
 _OUTLIER_COUNT_DECAY: Final = 0.9
-# In typical norms, what one clinic may add to a merge even if an equal share is less: in all, and through
-# the API. See journal/faulty-clinic.md.
-_MIN_INFLUENCE_LIMIT, _MIN_API_INFLUENCE_LIMIT = 0.15, 0.02
+# In typical norms, what one clinic may add to a merge even if an equal share is less: of all trainers, of
+# few of them, and through the API. See journal/faulty-clinic.md.
+_COMMON_INFLUENCE_LIMIT, _RARE_INFLUENCE_LIMIT, _API_INFLUENCE_LIMIT = 0.1, 0.4, 0.02
 # The median of fewer clinics can be an outlier.
 _MIN_MEDIAN_COUNT: Final = 3
 # Factors by which one merge can change a lineage's typical norm.
@@ -110,10 +110,12 @@ def compute_coefficients(
     if limits_influence and history.is_from_trainers:
         typical_norm = history.typical_norm or _ASSUMED_TRAINER_NORM
         # An API delta can reach an expert that no trainer corrects, so it counts as one among all trainers.
-        api_share = max(1 / max(context.trainer_count, 1), _MIN_API_INFLUENCE_LIMIT)
+        api_share = max(1 / max(context.trainer_count, 1), _API_INFLUENCE_LIMIT)
         values = _limit_influence(inputs, values, api_share * typical_norm, is_api_only=True)
         equal_share = min(max_scale / len(totals), 1 / math.sqrt(len(totals)))
-        values = _limit_influence(inputs, values, max(equal_share, _MIN_INFLUENCE_LIMIT) * typical_norm)
+        rarity = max(context.trainer_count / len(totals), 1)
+        share = max(equal_share, min(rarity * _COMMON_INFLUENCE_LIMIT, _RARE_INFLUENCE_LIMIT))
+        values = _limit_influence(inputs, values, share * typical_norm)
     return list(map(Coefficient, values, clip_factors))
 
 

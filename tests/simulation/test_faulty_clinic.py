@@ -7,7 +7,6 @@ from peermoe.model.builtin.features import extract_features
 from peermoe.model.builtin.spec import Options
 from peermoe.model.protocol import ExpertUpdate
 from tests.model.builtin.test_measurements import create_network, run_rounds
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 PHRASES = ("stroke sx", "facial droop", "slurred speech", "one sided weakness")
 # The experts' layers take their buckets from these hash bits.
@@ -29,7 +28,6 @@ def aim_updates(trainer):
     trainer.train_experts = train_aimed_experts
 
 
-@mark_known_bug("One clinic can lower the others' acuity for a complaint")
 def test_one_clinic_of_24_barely_changes_the_others_answers_for_stroke():
     network, clinics = create_network(()), generate_clinics("skew", 24, seed=0)
     for clinic in clinics:
@@ -53,5 +51,4 @@ def test_one_clinic_of_24_barely_changes_the_others_answers_for_stroke():
     assert share < 0.2
     aim_updates(network.trainers[clinics[-1].name])
     run_rounds(network, 8)
-    with expect_known_bug():
-        assert compute_mild_share() < share + 0.05
+    assert compute_mild_share() < share + 0.05
