@@ -5,7 +5,7 @@ basis, a large `builtin` expert sent sparse indices, and a custom model's delta 
 A rural clinic may upload 0.75 MB with `neural`, and download 25 MB with a large custom model.
 
 **Decision.** `builtin` and `neural` solve their steps in the coordinates of a [fixed basis](public-basis.md) along the long side. A custom model stays
-dense as far as the bytes allow. Beyond that its delta is projected along the long side, scaled to keep its norm, and the basis changes at each merge.
+dense as far as the bytes allow. Beyond that its delta is projected along the long side, scaled up by a gain that follows its sparsity, and the basis changes at each merge.
 No author keeps an error. The rules are in `model/ranks.py`.
 
 All runs are in the simulator, with one seed unless stated. Triage notes and labels are synthetic. A model ran the experiments.
@@ -67,11 +67,17 @@ reduced to an eighth, by a prototype outside the codec. The gain multiplies the 
 
 **Wrong guess:** that training through the projection would rescue a fixed basis, as it does for the shipped models. An embedding table needs its rows
 apart, and no optimiser can give that back. Only new bases do. Error feedback then equalled the scaled projection with Adam and gained 3 points with SGD, for a
-dense buffer for each expert and clinic, so it was not built. SGD still loses 9 points at this ratio: its deltas are sparse, and want the unbiased gain, at which
-Adam's noise dominates. A gain that follows the delta's sparsity is the next idea.
+dense buffer for each expert and clinic, so it was not built. SGD's deltas are sparse and need the unbiased gain, at which Adam's noise dominates.
 
-Through the codec and the later merge rule, the same models scored 66.9 and 66.0, against 70.8 and 78.0 under `float32`.
+The gain therefore follows the delta's sparsity. With r the ratio of the squared norms before and after the projection, and d the share of the rows that the
+delta effectively covers, it is the root of r / d, and at most r. The noise in a row then does not exceed a typical changed row, and a delta on the basis is unchanged.
 
-The scale is the ratio of the two norms, at most the root of the group size, so a delta that already lies on the basis is unchanged.
+| Through the codec, with the later merge rule | Adam | SGD |
+|---|---|---|
+| `float32` | 70.8 | 78.0 |
+| The gain that keeps the norm | 66.9 | 66.0 |
+| **The gain by sparsity** | 67.9 | 74.7 |
+| The same with seed 1 | 65.6 | 72.9 |
+
 The first default gave every expert 327,680 coordinates, which would have projected this model's table to an eighth. The limit is now for a round, so
 a model with few experts stays dense and learns exactly as before.

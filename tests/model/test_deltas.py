@@ -20,20 +20,26 @@ WEIGHTS = VersionTensors({}, 3)
 
 def create_delta():
     generator = np.random.default_rng(0)
-    return {name: generator.standard_normal(shape, np.float32) for name, shape in SHAPES.items()}
+    return {name: generator.choice(np.float32([-1, 1]), shape) for name, shape in SHAPES.items()}
 
 
 def project_densely(delta, weights=WEIGHTS):
     return expand_delta(SPEC, 1, weights, project_delta(SPEC, 1, weights, delta))
 
 
-def test_projection_keeps_each_norm_and_the_dense_tensors():
+def test_projection_keeps_the_norm_of_an_even_change_and_the_dense_tensors():
     projected = project_densely(delta := create_delta())
     np.testing.assert_array_equal(projected["bias"], delta["bias"])
     for name, ratio in (("kernel", 8), ("table", 10)):
         square_sum = np.vdot(delta[name], delta[name])
         assert np.vdot(projected[name], projected[name]) == pytest.approx(square_sum, rel=0.15)
         assert np.vdot(projected[name], delta[name]) == pytest.approx(square_sum / ratio**0.5, rel=0.15)
+
+
+def test_change_of_one_column_keeps_its_full_length():
+    delta = create_delta()
+    delta["table"][:, 1:] = 0
+    np.testing.assert_allclose(project_densely(delta)["table"][:, 0], delta["table"][:, 0], rtol=1e-5)
 
 
 def test_delta_on_the_basis_is_unchanged_until_a_fold():

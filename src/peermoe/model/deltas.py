@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.model.basis import Basis, get_basis, get_generation
 from peermoe.model.factors import Coordinates, Factors
@@ -25,10 +26,11 @@ def find_bases(spec: ModelSpec, expert: int, weights: Tensors) -> dict[str, Basi
 def project_delta(
     spec: ModelSpec, expert: int, weights: Tensors, delta: Mapping[str, Change]
 ) -> dict[str, Change]:
-    """Return `delta` with each tensor that has a basis as `Coordinates`, scaled to keep the tensor's norm.
+    """Return `delta` with each tensor that has a basis as `Coordinates`.
 
-    A least-squares projection alone would divide the learning rate by the compression ratio. Keeping the
-    error for a later round gained nothing more; see journal/model-coordinates.md.
+    A least-squares projection would divide the learning rate by the compression ratio. It is scaled up by at
+    most that ratio, until it changes all rows as much as the delta changes those that it covers. See
+    journal/model-coordinates.md.
     """
     projected = dict(delta)
     for name, basis in find_bases(spec, expert, weights).items():
@@ -43,10 +45,22 @@ def project_delta(
         with np.errstate(over="ignore", invalid="ignore"):
             coordinates = Coordinates(basis.project_matrix(change))
             if projected_square_sum := measure_square_sum(coordinates, basis):
-                ratio = min(measure_square_sum(change, basis) / projected_square_sum, basis.counts[0])
-                coordinates.values[...] *= math.sqrt(max(ratio, 1))
+                square_sums = _sum_squares_by_index(change, basis)
+                ratio = min(square_sums.sum() / projected_square_sum, basis.counts[0])
+                # The share of the axis that the change effectively covers.
+                density = square_sums.sum() ** 2 / (len(square_sums) * np.square(square_sums).sum())
+                coordinates.values[...] *= max(1, min(ratio, math.sqrt(ratio / density)))
         projected[name] = coordinates
     return projected
+
+
+def _sum_squares_by_index(change: Vector | Factors, basis: Basis) -> NDArray[np.float64]:
+    """Return the squared norm of each row of `change`, or of each column if the basis is along those."""
+    if isinstance(change, Factors):
+        long, short = (change.right.T, change.left.T) if basis.axis else (change.left, change.right)
+        return np.asarray(np.einsum("ij,ij->i", long @ (short @ short.T), long), np.float64)
+    matrix = change.reshape(basis.shape)
+    return np.asarray(np.einsum("ij,ij->j" if basis.axis else "ij,ij->i", matrix, matrix), np.float64)
 
 
 def measure_square_sum(change: Change, basis: Basis | None) -> float:
