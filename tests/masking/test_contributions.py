@@ -217,6 +217,8 @@ def test_a_concealing_batch_has_three_clinics_of_comparable_weight():
     assert not is_batch_concealing("abc", [33, 1, 1])
     assert not is_batch_concealing("aabc", [20, 20, 1, 1])
     assert not is_batch_concealing("aab", [1, 1, 1])
-    assert not is_batch_concealing("abcd", [1, 1, 1, 0])
+    assert is_batch_concealing("abcd", [1, 1, 1, 0])
+    assert not is_batch_concealing("abcd", [1, 1, 0, 0])
+    assert not is_batch_concealing("abcd", [1, 1, 1, -1])
     assert not is_batch_concealing("abc", [MAX_MULTIPLIER_SUM // 3 + 1] * 3)
     assert limit_coefficients("aabc", [0.5, 0.5, 0.25, 0.5], [64, 64, 8, 2]) == [0.125, 0.125, 0.25, 0.5]

@@ -66,14 +66,14 @@ def limit_coefficients(
 
 
 def is_batch_concealing(clinics: Sequence[str], multipliers: Sequence[int]) -> bool:
-    """Whether the sum has three clinics of comparable weight, and cannot overflow."""
+    """Whether the sum has three clinics of comparable weight, and cannot overflow. Zeros do not count."""
     totals = Counter[str]()
     for clinic, multiplier in zip(clinics, multipliers, strict=True):
         totals[clinic] += multiplier
-    ordered = sorted(totals.values())
+    ordered = sorted(filter(None, totals.values()))
     return (
         len(ordered) >= MIN_TERM_COUNT
-        and min(multipliers) >= 1
+        and min(multipliers) >= 0
         and sum(ordered) <= MAX_MULTIPLIER_SUM
         # The factor of 2 covers the rounding of coefficients to multipliers.
         and ordered[-1] <= 2 * MAX_CLINIC_RATIO * ordered[-MIN_TERM_COUNT]
