@@ -23,7 +23,8 @@ lineage's last save, so it usually costs no commit of its own, and delays the op
 | Reseal the rest of a batch whose term was destroyed | Nobody can prove that the first sum was never opened. It takes two lost disks, and the whole batch is retired. |
 
 A multiplier is at least 1, so a contribution that is a thousand times smaller than the others would get a coefficient above 1. That was allowed at first, but breaks the documented range.
-Lowering the sum's unit instead lets one tiny contribution scale its whole batch down. It is therefore sealed with the two smallest others, if three clinics remain for a second batch.
+Lowering the sum's unit instead let one clinic that scaled by 1e-6 lower four honest coefficients from 0.4 to 0.0008, in every round. Such a term now gets the multiplier 0, which is its
+rounded share. Only where it is the third clinic does it scale the batch down, because the sum would otherwise show the other two.
 
 **A wrong guess.** Omitting a stalled batch from later plans seemed enough. In a simulated 5/7 split of the peers, a batch was sealed across both sides before the split was
 known, and its lineage merged nothing until the links returned: five of the seven had used their one contribution on the head. After two rounds without a merge, such a head now gets an

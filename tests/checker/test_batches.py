@@ -35,6 +35,7 @@ def build_merge(identities, coefficient=0.5):
         ([build_seal("abc"), build_merge("abc")], set()),
         ([{"type": "key_share_assigned", "contribution_id": "a", "clinic": "z"}], set()),
         ([{"type": "key_share_assigned", "contribution_id": "a", "clinic": "x"}], {"P5 second_share"}),
+        ([build_seal("abc") | {"multipliers": [1, 1, 0]}], {"P5 small_batch"}),
         ([build_seal("ab")], {"P5 small_batch"}),
         ([build_seal("abc"), build_seal("bcd")], {"P5 sealed_twice"}),
         ([build_seal("abc"), build_merge("abcd")], {"P5 merged_unsealed"}),

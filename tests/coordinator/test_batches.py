@@ -227,8 +227,8 @@ def test_merge_lists_the_sealed_multipliers_and_authorises_only_holders(sealed):
     assert not sealed.state.lineages[0].batches
 
 
-@pytest.mark.parametrize(("author_count", "unaffected_count"), [(5, 0), (8, 5)])
-def test_tiny_contribution_has_no_coefficient_above_1_and_scales_down_few_others(
+@pytest.mark.parametrize(("author_count", "unaffected_count"), [(3, 0), (4, 3)])
+def test_tiny_contribution_has_no_coefficient_above_1_and_is_summed_only_if_needed(
     author_count, unaffected_count
 ):
     network = MaskedNetwork(11)
@@ -445,6 +445,31 @@ def test_leftover_work_recruits_authors_and_is_merged(leftover):
     leftover.save_contributions(recruits)
     leftover.complete_merge()
     assert not leftover.state.lineages[0].pending
+
+
+def test_author_with_two_unsealed_contributions_trains_no_third(leftover):
+    for is_trained in (True, False):
+        declaration = control.Declaration(0, 0, create_digest(0), create_digest(is_trained), 10)
+        author = "c1" if is_trained else "c2"
+        leftover.send_messages(author, control.Declare(replace(declaration, is_external=True), True, False))
+        for name in ("c3", "c4"):
+            leftover.report_blob(name, control.Held(declaration.get_pin(author), 1.0, size=900))
+        leftover.open_next_round()
+        assert (0 in leftover.get_latest(control.RoundOpen)["c0"].upload_order) == is_trained
+        leftover.announce_experts([])
+        leftover.complete_merge()
+        leftover.save_contributions(["c0"], HOLDERS)
+
+
+def test_status_warns_while_no_expert_has_enough_authors(network):
+    network.announce_experts(AUTHORS[:2])
+    network.open_next_round()
+    (warning,) = network.view.list_author_warnings()
+    assert "no expert" in warning
+    network.announce_experts([], next_authors=AUTHORS)
+    network.open_next_round()
+    network.announce_experts(AUTHORS)
+    assert network.view.list_author_warnings() == []
 
 
 def test_finished_run_trains_only_for_leftover_work():

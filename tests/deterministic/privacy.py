@@ -64,8 +64,8 @@ class PrivacyOracle:
         identities = record.contribution_ids
         assert self.batch_sequences.keys().isdisjoint(identities), f"P5: {record} overlaps an earlier batch"
         saves = [pending[identity][0] for identity in identities]
-        assert len({saved.clinic for saved in saves}) >= 3, f"P5: {record} has fewer than three clinics"
-        assert min(record.multipliers) >= 1
+        clinics = {saved.clinic for saved, value in zip(saves, record.multipliers, strict=True) if value}
+        assert len(clinics) >= 3, f"P5: {record} has fewer than three clinics"
         self.batch_sequences |= dict.fromkeys(identities, sequence)
         self._batches[sequence] = dict(zip((item.digest for item in saves), record.multipliers, strict=True))
         self._sequences_by_digest |= dict.fromkeys(self._batches[sequence], sequence)
@@ -75,7 +75,9 @@ class PrivacyOracle:
         weights = {saved.digest: coefficient * saved.masking.unit for saved, coefficient in terms}
         for sequence in {self._sequences_by_digest.get(digest) for digest in weights}:
             assert sequence, "P5: a masked contribution is merged without a batch"
-            units = {weights.get(digest, 0) / value for digest, value in self._batches[sequence].items()}
+            units = {
+                weights.get(digest, 0) / value for digest, value in self._batches[sequence].items() if value
+            }
             assert len(units) == 1, f"P5: the version shows another sum than that of batch {sequence}"
             self._counts["merged_batches"] += 1
 

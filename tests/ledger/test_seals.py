@@ -37,7 +37,7 @@ def state():
         ({"contribution_ids": ("a:0:0", "a:0:0", "b:0:0")}, "listed once"),
         ({"contribution_ids": ("a:0:0", "b:0:0", "d:0:0")}, "not saved"),
         ({"multipliers": (1, 1)}, "one multiplier"),
-        ({"multipliers": (0, 1, 1)}, "bad coefficient"),
+        ({"multipliers": (0, 1, 1)}, "three clinics"),
         ({"multipliers": (9, 3, 4)}, "bad coefficient"),
         ({"multipliers": (1000, 1, 1), "unit": 2.0**-12}, "comparable weight"),
     ],

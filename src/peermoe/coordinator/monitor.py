@@ -161,6 +161,7 @@ class Monitor:
         fleet = self._service.get_core().view.describe_fleet()
         self._add_version_mismatches(fleet.clinics)
         fleet.under_replicated[:0] = self._service.list_ledger_gaps()
+        fleet.author_warnings = self._service.get_core().view.list_author_warnings()
         fleet.domain_warnings = self._list_domain_warnings(fleet.clinics)
         try:
             async with asyncio.timeout(timeout_s):

@@ -15,6 +15,8 @@ from peermoe.model.aggregation import MIN_TERM_COUNT, SHARE_COUNT
 # From this many trainers on, a batch is planned with spare authors, so that a pause rarely stalls it.
 _LARGE_NETWORK_TRAINER_COUNT: Final = 40
 _SPARE_AUTHOR_COUNT: Final = 2
+# Every merged contribution has a positive coefficient.
+MIN_COEFFICIENT: Final = 1e-30
 _MAX_UNIT_EXPONENT: Final = 200
 
 
@@ -26,7 +28,7 @@ def get_min_author_count(trainer_count: int) -> int:
 def compute_batch_coefficients(batch: BatchSealed, pending: Mapping[str, Pending]) -> dict[str, float]:
     """Units are powers of two, so each coefficient is exact."""
     return {
-        identity: multiplier * batch.unit / pending[identity].masking.unit
+        identity: multiplier * batch.unit / pending[identity].masking.unit if multiplier else MIN_COEFFICIENT
         for identity, multiplier in zip(batch.contribution_ids, batch.multipliers, strict=True)
     }
 

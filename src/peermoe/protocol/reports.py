@@ -240,3 +240,5 @@ class FleetView(msgspec.Struct, kw_only=True):
     warnings: list[str] = []
     # Those of `warnings` that concern failure domains.
     domain_warnings: list[str] = []
+    # Those that concern the number of authors for a batch.
+    author_warnings: list[str] = []

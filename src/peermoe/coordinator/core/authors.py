@@ -19,6 +19,8 @@ from peermoe.protocol.control import Intent
 _MAX_EXTRA_RECRUIT_COUNT = 4
 # A finished run opens no round for leftover work that this many rounds have failed to complete.
 _MAX_RECRUITMENT_COUNT = 8
+# Of one clinic on one lineage. Other merges move the head, so its identity alone would allow any number.
+_MAX_LEFTOVER_COUNT = 2
 
 
 class AuthorAdmission:
@@ -34,6 +36,8 @@ class AuthorAdmission:
         self._min_author_count = MIN_TERM_COUNT
         self._is_training = True
         self._omitted_lineages: set[int] = set()
+        # By clinic and lineage.
+        self._leftover_counts = Counter[tuple[str, int]]()
         # clinic -> the experts that it must train for leftover work
         self._recruits: dict[str, list[int]] = {}
         self._admitted_lineages: set[int] = set()
@@ -77,6 +81,9 @@ class AuthorAdmission:
             for lineage in self._state.lineages.keys() - leftovers.keys()
             if len(expected[lineage]) + unknown_count < self._min_author_count
         }
+        self._leftover_counts = Counter(
+            (item.record.clinic, key) for key in leftovers for item in leftovers[key]
+        )
         previous_counts, self._recruitment_counts = self._recruitment_counts, Counter()
         for lineage, terms in leftovers.items() if not is_resumed else ():
             extra_count = min(previous_counts[terms[0].sequence], _MAX_EXTRA_RECRUIT_COUNT)
@@ -101,7 +108,27 @@ class AuthorAdmission:
         """Whether the round's opening lets the clinic train the expert."""
         if not self._is_training:
             return expert in self.list_required_experts(clinic)
-        return self._state.get_lineage(clinic, expert) not in self._omitted_lineages
+        lineage = self._state.get_lineage(clinic, expert)
+        return lineage not in self._omitted_lineages and (
+            not self._leftover_counts or self._leftover_counts[clinic, lineage] < _MAX_LEFTOVER_COUNT
+        )
+
+    def describe_shortage(self) -> str:
+        """Return a warning if clinics select experts, but too few of them have one in common."""
+        state, counts = self._state, Counter[int]()
+        members = [item for item in self._fleet.members.values() if item.name in state.joined_sequences]
+        # A clinic that has not reported in this epoch may be a further author.
+        reported_count = sum(bool(member.intent_round) for member in members)
+        if not self._is_training or reported_count < len(state.list_clinics()):
+            return ""
+        for member in members:
+            counts.update(state.iterate_lineages(member.name, member.example_counts))
+        if not 0 < max(counts.values(), default=0) < (min_count := self.get_min_count()):
+            return ""
+        return (
+            f"With masks, no expert is trained, because fewer than {min_count} clinics select the same one. "
+            "Add clinics with notes, or create the network with --no-masking."
+        )
 
     def list_users(self, expert: int) -> dict[int, list[str]]:
         """Return by lineage the clinics that route notes to the expert, or have not reported their usage."""

@@ -109,32 +109,20 @@ def _seal_batch(context: Context, group: Sequence[Pending], terms: Mapping[str, 
     clinics, units = [item.record.clinic for item in group], [item.masking.unit for item in group]
     limited = limit_coefficients(clinics, coefficients, units)
     multipliers, unit = choose_multipliers(limited, units, MAX_MULTIPLIER_SUM)
-    # No coefficient may exceed 1, so a term with a smaller unit than the sum's scales its whole batch down.
-    if unit > min(units) and (parts := _separate_tiny_terms(group, unit)):
-        for part in parts:
-            _seal_batch(context, part, terms)
-        return
-    unit = min(unit, *units)
-    multipliers = [min(item, int(own / unit)) for item, own in zip(multipliers, units, strict=True)]
-    if is_batch_concealing(clinics, multipliers):
-        context.outbox.append_record(
-            BatchSealed(
-                expert=group[0].record.expert,
-                lineage=group[0].record.lineage,
-                contribution_ids=tuple(item.record.contribution_id for item in group),
-                multipliers=tuple(multipliers),
-                unit=unit,
+    # No coefficient may exceed 1, so a term below the sum's unit is rounded to nothing, unless it is needed.
+    for sum_unit in (unit, min(unit, *units)):
+        capped = [min(item, int(own / sum_unit)) for item, own in zip(multipliers, units, strict=True)]
+        if is_batch_concealing(clinics, capped):
+            context.outbox.append_record(
+                BatchSealed(
+                    expert=group[0].record.expert,
+                    lineage=group[0].record.lineage,
+                    contribution_ids=tuple(item.record.contribution_id for item in group),
+                    multipliers=tuple(capped),
+                    unit=sum_unit,
+                )
             )
-        )
-
-
-def _separate_tiny_terms(group: Sequence[Pending], unit: float) -> list[Sequence[Pending]]:
-    """Return the terms below `unit` with as few others as a batch needs, and the rest; or nothing."""
-    ordered = sorted(group, key=lambda item: item.masking.unit)
-    stop = sum(item.masking.unit < unit for item in group)
-    while _count_clinics(ordered[:stop]) < MIN_TERM_COUNT:
-        stop += 1
-    return [ordered[:stop], ordered[stop:]] if _count_clinics(ordered[stop:]) >= MIN_TERM_COUNT else []
+            return
 
 
 def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[Pending]]:

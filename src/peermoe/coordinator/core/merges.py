@@ -27,7 +27,7 @@ from peermoe.coordinator.core.key_shares import needs_outbound_author, request_s
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import MergedContribution, VersionCommitted
-from peermoe.ledger.seals import blocks_fold
+from peermoe.ledger.seals import MIN_COEFFICIENT, blocks_fold
 from peermoe.ledger.state import Version
 from peermoe.masking.shares import can_unmask
 from peermoe.model.aggregation import MIN_TERM_COUNT
@@ -35,7 +35,6 @@ from peermoe.model.ranks import choose_fold_interval
 from peermoe.protocol.control import Merged, MergeFailed, MergeResult, Replicate
 
 _MAX_PLANS = 4
-_MIN_COEFFICIENT = 1e-30
 _MAX_PARENT_SOURCES = 3
 
 
@@ -310,7 +309,7 @@ class MergeTracker:
         coefficients = compute_coefficients(inputs, norm_context)
         # The ledger records exactly the float32 value that the reducers multiply by.
         values = (
-            np.clip([saved_share * entry.value for entry in coefficients], _MIN_COEFFICIENT, 1)
+            np.clip([saved_share * entry.value for entry in coefficients], MIN_COEFFICIENT, 1)
             .astype(np.float32)
             .tolist()
         )

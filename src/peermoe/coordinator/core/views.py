@@ -121,6 +121,10 @@ class CoreView:
         """Return the open round's expected and saved contributions."""
         return self._scheduler.round.count_contributions() if self._scheduler.round else (0, 0)
 
+    def list_author_warnings(self) -> list[str]:
+        warning = self.state.genesis.is_masked and self._context.authors.describe_shortage()
+        return [warning] if warning else []
+
     def count_live_clinics(self) -> tuple[int, int]:
         """Return the number of live clinics, and of those that are inbound."""
         fleet = self._fleet

@@ -92,7 +92,7 @@ class Dashboard:
             item.name: reports.get(item.name) for item in fleet.clinics if item.role == "clinic"
         }
         fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(clinic_reports)
-        fleet.warnings += fleet.domain_warnings
+        fleet.warnings += fleet.domain_warnings + fleet.author_warnings
         fleet.warnings += list_shift_warnings(
             {name: item.shifts for name, item in self._history.clinics.items()}
         )

@@ -43,7 +43,10 @@ class BatchCheck:
         identities = record["contribution_ids"]
         if repeated := sorted(self._batches.keys() & identities):
             self._reject_record(record, "P5 sealed_twice", f"repeats {repeated}")
-        clinics = {self._saves[identity]["clinic"] for identity in identities if identity in self._saves}
+        summed = [
+            key for key, multiplier in zip(identities, record["multipliers"], strict=True) if multiplier
+        ]
+        clinics = {self._saves[identity]["clinic"] for identity in summed if identity in self._saves}
         if len(clinics) < MIN_CLINIC_COUNT:
             self._reject_record(record, "P5 small_batch", f"has masked contributions of {sorted(clinics)}")
         self._batches.update(dict.fromkeys(identities, record))
@@ -59,7 +62,11 @@ class BatchCheck:
         for sequence, batch in batches.items():
             for identity, multiplier in zip(batch["contribution_ids"], batch["multipliers"], strict=True):
                 unit = self._saves[identity]["masking"]["unit"] if identity in self._saves else 0
-                if coefficients.get(identity, 0) * unit != multiplier * batch["unit"]:
+                # A multiplier of 0 has a negligible coefficient.
+                if (
+                    identity not in coefficients
+                    or round(coefficients[identity] * unit / batch["unit"], 6) != multiplier
+                ):
                     self._reject_record(record, "P5 batch_changed", f"alters {identity} of batch {sequence}")
             self._report.counts["batches merged whole"] += 1
 
