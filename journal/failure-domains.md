@@ -18,7 +18,7 @@ The rule does not require the author's domain, because the author may be that do
 **Result.** Three storage peers, six outbound-only clinics and two coordinators ran under the checker's load. Each domain was destroyed in turn, the first two with the active coordinator,
 and its nodes were replaced under new keys. The history of 32 rounds and 1,021 saves had no violation. Neither had 162 simulated schedules, with 413 lost domains. [witness-addition.md](witness-addition.md) has the ledger's part.
 
-With masks, 84 further schedules passed, and so did 115 s of load on real processes in which domains were paused, cut off, wiped and put back to old disks.
+84 further schedules passed, half of them with masks. So did 115 s of masked load on real processes, in which domains were paused, cut off, wiped and put back to old disks.
 
 **Open.** With 12 clinics and masks, the round in which a domain was killed included 95% of the others' contributions. One lineage was deferred, probably with fewer than three authors left.
 The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them; every clinic serves them meanwhile.
