@@ -101,6 +101,7 @@ async def measure_lineage(model_name: str, expert: int, merge_count: int, direct
         update = plan_update(head, head.list_steps(), clinic.list_packages(expert), len(initial))
         clinic.install_update(update, [blobs[key] for key, _ in update.list_blobs()])
         clinic.load_tensors(expert)
+        clinic.evict_other_versions(clinic.list_versions())
         clinic.save_expert(expert)
         samples["clinic_ms"].append(1000 * (time.process_time() - started_at))
         samples["clinic_written_kb"].append((count_written_bytes() - written_bytes) / 1000)
