@@ -84,6 +84,7 @@ With failure domains, the substitute's share may be in the wrong domain. The aut
 ## Faults found in review
 
 - Only responders checked the authorisation. A holder could ask another holder, or the author, to *open* a node of one term, and get it back without that peer's masks.
+- One late term dropped the buffers of its whole batch, so one slow clinic froze all running statistics. The terms on the batch's newest base now have their own sum of buffers.
 - The substitute has the first holder's share. If only those two stored the blob, the upload counted as a success and was repeated for good.
 
 ## CPU time

@@ -147,8 +147,8 @@ class PrivacyOracle:
             self._get_combination(mask := original(seed, shape))[seed] = 1
             return mask
 
-        def add_vector(original, vector, other, multiplier=1):
-            original(vector, other, multiplier)
+        def add_vector(original, vector, other, multiplier=1, **options):
+            original(vector, other, multiplier, **options)
             combination = self._get_combination(vector)
             for seed, value in self._get_combination(other).items():
                 combination[seed] += multiplier * value
@@ -181,4 +181,6 @@ class PrivacyOracle:
 
 def _wrap_function(owner, name, wrapper):
     original = getattr(owner, name)
-    return mock.patch.object(owner, name, lambda *arguments: wrapper(original, *arguments))
+    return mock.patch.object(
+        owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options)
+    )

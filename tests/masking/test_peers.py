@@ -34,8 +34,8 @@ from peermoe.runtime.tasks import Worker
 from tests.blobs.deltas import create_codec, create_delta
 from tests.transport.nodes import open_network
 
-SHAPES = {"bias": (100,), "weight": (16, 64)}
-CODEC = create_codec(SHAPES)
+SHAPES = {"bias": (100,), "variance": (2,), "weight": (16, 64)}
+CODEC = create_codec(SHAPES, exact_tensors=("variance",))
 SHAPE, SUM_UNIT = get_masked_shape(CODEC, 0), 2.0**-20
 
 
@@ -92,7 +92,7 @@ class Peers(dict):
 
     async def upload_contribution(self, index, holder_names):
         source = CODEC.quantise_delta(create_delta(SHAPES, index), 0, 0)
-        plaintext = create_plaintext(source.values, source.buffers, source.unit)
+        plaintext = create_plaintext(source.values, np.full(2, index + 1, np.float32), source.unit)
         keys = [self[name].key_pair.public_key for name in holder_names]
         masked = mask_contribution(plaintext, keys, random.Random(index).randbytes)
         digest, access_key = compute_digest_and_key(masked.blob)
@@ -106,13 +106,14 @@ class Peers(dict):
             pin=pin, access_key=access_key, masked=masked, unit=plaintext.unit, values=values
         )
 
-    def create_batch(self, contributions, multipliers, is_authorised=True):
+    def create_batch(self, contributions, multipliers, is_authorised=True, late_count=0):
         terms = []
         for item, multiplier in zip(contributions, multipliers, strict=True):
+            is_late = len(terms) < late_count
             reports = {node.peer: held for node in self.values() if (held := node.get_report(item.pin))}
             known_seeds = tuple(held.known_seeds for held in reports.values())
-            fields = (item.pin.digest, len(item.masked.blob), 1.0, tuple(reports), item.access_key, False)
-            terms.append(Term(f"{item.pin.clinic}:0:0", *fields, multiplier, known_seeds))
+            fields = (item.pin.digest, len(item.masked.blob), 1.0, tuple(reports), item.access_key, is_late)
+            terms.append(Term(f"{item.pin.clinic}:0:{int(not is_late)}", *fields, multiplier, known_seeds))
         keys = {name: node.key_pair.public_key for name, node in self.items()}
         node = create_batch_node(terms, SUM_UNIT, 0, keys, [])
         for peer in self.values() if is_authorised else ():
@@ -202,7 +203,9 @@ async def test_the_answer_of_one_of_several_responders_is_blinded(tmp_path):
         contributions = [await peers.upload_contribution(*item) for item in enumerate(["abc", "cde", "cde"])]
         batch = peers.create_batch(contributions, [1, 1, 1])
         # `b` supplies only the seed that `a` lacks of the first contribution.
-        answer = np.frombuffer((await peers.request_seed_sum("a", batch, "bde")).data, "<u4")
+        answer = np.frombuffer(
+            (await peers.request_seed_sum("a", batch, "bde")).data, "<u4", SHAPE.value_count
+        )
         first = contributions[0]
         known = MaskedBlob(first.masked.blob, SHAPE).remove_masks(
             {index: first.masked.seeds[index] for index in (0, 1)}
@@ -248,3 +251,18 @@ async def test_a_tree_of_opened_sums_equals_the_sum_of_all_batches(tmp_path):
         root = build_reduction([], ["z"], 3, 1, batches=batches)
         assert len(root.children) == 2
         check_sum(await peers["z"].reducer.sum_node(root), contributions, [1, 2, 3] * 5)
+
+
+@pytest.mark.parametrize(
+    ("late_count", "summed_indices"), [(0, [0, 1, 2, 3]), (1, [1, 2, 3]), (2, []), (4, [])]
+)
+async def test_late_terms_add_no_buffers_and_the_others_only_if_they_are_three(
+    tmp_path, late_count, summed_indices
+):
+    async with open_peers(tmp_path) as peers:
+        contributions = [await peers.upload_contribution(index, "abc") for index in range(4)]
+        batch = peers.create_batch(contributions, [1, 2, 3, 4], late_count=late_count)
+        result = await peers["a"].reducer.sum_node(batch)
+        check_sum(result, contributions, [1, 2, 3, 4])
+        expected = sum((index + 1) ** 2 * SUM_UNIT / contributions[index].unit for index in summed_indices)
+        np.testing.assert_allclose(result.total.exact, [expected] * 2, rtol=1e-6)

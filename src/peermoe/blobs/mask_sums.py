@@ -36,6 +36,17 @@ def get_masked_shape(codec: UpdateCodec, expert: int) -> Shape:
     return Shape(codec.get_layout(expert).length, codec.exact_layout.element_count)
 
 
+def select_buffer_terms(node: SumNode) -> set[str]:
+    """Return the terms on the batch's newest base, whose buffers are summed, unless they are too few.
+
+    The result depends only on the seal, so no later plan opens a second sum of the buffers.
+    """
+    newest = max(term.base_version for term in node.terms)
+    terms = [term for term in node.terms if term.base_version == newest]
+    is_concealing = is_batch_concealing([term.clinic for term in terms], [term.multiplier for term in terms])
+    return {term.contribution_id for term in terms if is_concealing}
+
+
 class MaskSums:
     def __init__(
         self,
@@ -186,8 +197,10 @@ class MaskSums:
 
 
 def _sum_masks(node: SumNode, seeds: Sequence[Seeds], shape: Shape) -> RingVector:
-    total = RingVector.create_zeros(shape)
+    total, buffer_ids = RingVector.create_zeros(shape), select_buffer_terms(node)
     for term, term_seeds in zip(node.terms, seeds, strict=True):
         if term_seeds:
-            total.add_vector(sum_masks(term_seeds, shape), term.multiplier)
+            total.add_vector(
+                sum_masks(term_seeds, shape), term.multiplier, has_buffers=term.contribution_id in buffer_ids
+            )
     return total

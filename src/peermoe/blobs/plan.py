@@ -48,6 +48,10 @@ class Term(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults
     def expert(self) -> int:
         return int(self.contribution_id.rsplit(":", 2)[1])
 
+    @property
+    def base_version(self) -> int:
+        return int(self.contribution_id.rsplit(":", 2)[2])
+
     def get_keepers(self) -> dict[str, int]:
         return {peer.name: seeds for peer, seeds in zip(self.holders, self.known_seeds, strict=False)}
 

@@ -14,7 +14,7 @@ import numpy as np
 from peermoe.blobs.codec import MAX_MAGNITUDE, Buffer
 from peermoe.blobs.download import Transfer, create_transfer
 from peermoe.blobs.exchange import BlobExchange
-from peermoe.blobs.mask_sums import MaskSums
+from peermoe.blobs.mask_sums import MaskSums, select_buffer_terms
 from peermoe.blobs.messages import PartialSum, Priority, Reduce, Sources
 from peermoe.blobs.partial_sums import MAX_SMALL_SUM_BYTES, offer_sum, receive_sum
 from peermoe.blobs.plan import UNAVAILABLE_CODE, Batch, SumNode, Term, compute_plan_hash
@@ -126,19 +126,23 @@ class Reducer:
             return
         opened = read_opened_sum(blob, self._mask_sums.get_shape(node))
         self._codec.add_integers(total, node.batch.generation, opened.values, opened.unit)
-        # A sum of only some terms' buffers would be a second sum.
-        if not any(term.omits_buffers for term in node.terms):
+        # The sum has only the buffers of the newest base, which later merges may have made stale too.
+        if not max(node.terms, key=lambda term: term.base_version).omits_buffers:
             buffers = opened.buffers.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
             self._codec.add_buffers(total, buffers, 1.0)
 
     async def _open_batch(self, node: SumNode, batch: Batch, priority: int) -> bytes:
         """Return the sum as its integers, which take half the bytes of a partial sum."""
         shape = self._mask_sums.get_shape(node)
-        masked = RingVector.create_zeros(shape)
+        masked, buffer_ids = RingVector.create_zeros(shape), select_buffer_terms(node)
 
         def add_masked_terms(terms: Sequence[Term], blobs: Sequence[memoryview]) -> None:
             for term, blob in zip(terms, blobs, strict=True):
-                masked.add_vector(MaskedBlob(blob, shape).read_vector(), term.multiplier)
+                masked.add_vector(
+                    MaskedBlob(blob, shape).read_vector(),
+                    term.multiplier,
+                    has_buffers=term.contribution_id in buffer_ids,
+                )
 
         def remove_masks(mask_sum: RingVector) -> bytes:
             masked.add_vector(mask_sum, -1)

@@ -43,11 +43,11 @@ class RingVector:
     def create_mask(cls, seed: bytes, shape: Shape) -> Self:
         return cls.decode_vector(expand_seed(seed, shape.size), shape)
 
-    def add_vector(self, other: "RingVector", multiplier: int = 1) -> None:
+    def add_vector(self, other: "RingVector", multiplier: int = 1, *, has_buffers: bool = True) -> None:
         self.values += other.values if multiplier == 1 else other.values * np.uint32(multiplier % 2**32)
-        self.buffers = [
-            own + multiplier * value for own, value in zip(self.buffers, other.buffers, strict=True)
-        ]
+        if has_buffers:
+            pairs = zip(self.buffers, other.buffers, strict=True)
+            self.buffers = [own + multiplier * value for own, value in pairs]
 
     def encode_vector(self) -> bytes:
         return self.values.tobytes() + encode_buffers(self.buffers)
