@@ -18,7 +18,7 @@ The simulator, `builtin`, the first generator's synthetic notes, 40 rounds, exac
 | **For all experts**, precision 4 | 53.0 / 48.2 | 58.1 / 56.7 | 71.8 / 65.0 |
 | Precision 1 | 53.0 / 48.5 | 58.0 / 56.6 | 71.3 / 65.1 |
 
-The product uses precision 3. It fits all experts, which needs no knowledge of who trained what. Eight clinics still lose a point on `skew`.
+A network of an earlier release does without them: after a disk loss, a clinic must reproduce the fit that it has promoted. The product uses precision 3. It fits all experts, which needs no knowledge of who trained what. Eight clinics still lose a point on `skew`.
 
 ## What a clinic should select
 

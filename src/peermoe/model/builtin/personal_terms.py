@@ -41,10 +41,12 @@ def is_applicable(shared: Tensors) -> bool:
     return is_ordered(shared) and float(shared["note_counts"][GENERAL_EXPERT]) <= _MAX_NETWORK_NOTE_COUNT
 
 
-def fit_weights(terms: HashRows, routes: Indices, logits: Vector, labels: Indices) -> Tensors:
-    """Updates `logits`."""
+def fit_weights(
+    terms: HashRows, routes: Indices, logits: Vector, labels: Indices, has_topics: bool
+) -> Tensors:
+    """Updates `logits`. Without `has_topics`, only the terms of single notes are fitted."""
     weights = {}
-    for name in TENSOR_NAMES:
+    for name in TENSOR_NAMES if has_topics else TENSOR_NAMES[1:]:
         design = _create_design(name, terms, routes, len(logits))
         columns = design.blocks[0][0].columns
         # An infinite curvature keeps a bucket's weight at zero.

@@ -59,6 +59,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # words of its single notes. Set it only for notes that are not private. See journal/sum-attribution.md.
     reveal_single_note_terms: bool = False
     personalise: bool = True
+    # True in a new network. One of an earlier release stored no value, and must reproduce its promoted fits.
+    personalise_topics: bool = False
 
 
 OptionsT = TypeVar("OptionsT", bound=msgspec.Struct)
@@ -114,7 +116,7 @@ def create_spec(
     """`expert_bytes` is the float32 size of one expert. By default it grows with the label count."""
     if len(labels) < 2 or len(set(labels)) != len(labels):
         raise InputError(f"labels must be at least two distinct values, got {list(labels)}")
-    parsed = parse_options(options or {}, Options)
+    parsed = parse_options({"personalise_topics": True, **(options or {})}, Options)
     bucket_count = _compute_bucket_count(len(labels), expert_bytes)
     return ModelSpec(
         name=MODEL_NAME,

@@ -195,7 +195,11 @@ class BuiltinTrainer(SamplingTrainer):
         else:
             routed = self._notes.get_routed(shared)
             self._term_weights = personal_terms.fit_weights(
-                routed.terms.select_rows(rows), routed.routes[rows], logits, self._notes.labels[rows]
+                routed.terms.select_rows(rows),
+                routed.routes[rows],
+                logits,
+                self._notes.labels[rows],
+                self._options.personalise_topics,
             )
 
     def _apply_personal_weights(self, batch: RoutedNotes, logits: Vector) -> Vector:

@@ -49,7 +49,9 @@ def create_spec(
 ) -> ModelSpec:
     """Needs the encoder, to pin its digest and to measure its dimension."""
     expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
-    parsed = builtin.parse_options({"shared_initial_codes": True, **(options or {})}, Options)
+    parsed = builtin.parse_options(
+        {"shared_initial_codes": True, "personalise_topics": True, **(options or {})}, Options
+    )
     if "routed_precision" not in (options or {}):
         # With many labels, a routed linear layer memorises which of them its few notes had, and then
         # overrules the general network on a note that the gate sends to a neighbouring expert.
