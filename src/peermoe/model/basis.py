@@ -89,8 +89,10 @@ class Basis:
         length, rank = len(self.groups), self.rank
         run_starts = rank * np.arange(len(self._offsets))[:, None]
         order = (self._rotate_runs(-self._offsets % rank) + run_starts).reshape(-1)[:length]
-        signed = matrix.take(order, axis=self.axis)
-        signed = (signed.T if self.axis else signed) * self.signs[order, None]
+        rows = matrix.T if self.axis else matrix
+        # `take` is fast only on a C-contiguous array.
+        signed = rows.take(order, axis=0) if rows.flags.c_contiguous else rows.T.take(order, axis=1).T
+        signed *= self.signs[order, None].astype(signed.dtype)
         whole_length = length // rank * rank
         sums = signed[:whole_length].reshape(length // rank, rank, signed.shape[1]).sum(axis=0)
         sums[: length - whole_length] += signed[whole_length:]

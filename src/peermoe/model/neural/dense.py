@@ -36,6 +36,9 @@ def compute_dense_logits(inputs: Vector, weights: Tensors) -> Vector:
     """Return logits of shape (labels, notes)."""
     hidden, output = weights["hidden"], weights["output"]
     logits = np.zeros((len(output), len(inputs)), np.float32)
+    if not output.any():
+        # An expert that no merge has trained yet.
+        return logits
     small_length = len(hidden) if isinstance(hidden, FactoredMatrix) else _SMALL_BLOCK_LENGTH
     unit_count = small_length if len(inputs) <= _MAX_SMALL_NOTE_COUNT else _LARGE_BLOCK_LENGTH
     for units, activations in iterate_products(hidden, np.ascontiguousarray(inputs.T), unit_count):
