@@ -13,6 +13,9 @@ from tests.upgrade.test_released_deployments import ARGUMENTS, CLINIC, pause_tra
 
 pytestmark = pytest.mark.long_fault
 
+# Several experts must change, so that a clinic stores their checkpoints.
+MODEL_OPTIONS = "--model-option=hot_clinic_fraction=0", "--model-option=used_expert_count=3"
+
 
 def wait_for_checkpoints(deployment):
     directory = deployment.directory / CLINIC / "state" / "checkpoints"
@@ -52,7 +55,7 @@ def upgrade_with_waiting_delta(
 ):
     """Return "refused", "discarded" or "saved". With `pilot_arguments`, the state is another network's."""
     # The first release stores its weights only before an idle time.
-    arguments = (*ARGUMENTS, "--round-interval", 3600) if commit == "a601946" else ARGUMENTS
+    arguments = (*ARGUMENTS, *MODEL_OPTIONS, *(("--round-interval", 3600) if commit == "a601946" else ()))
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("PYTHONPATH", str(extract_commit(commit) / "src"))
         with Deployment(directory / "own", *arguments, clinic_count=4) as deployment:
