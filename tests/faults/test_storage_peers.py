@@ -48,6 +48,9 @@ def test_outbound_only_clinics_train_through_storage_peers(start_cluster, tmp_pa
     run_peermoe("release", "first", *target)
     run_peermoe("promote", "first", *target)
     run_peermoe("audit", *target)
+    assert "ok    model" in run_peermoe("doctor", *target, "--clinic", "store-0").stdout
+    # Without a standby, the coordinator's domain is a single point of failure.
+    assert "FAIL  failure domains" in run_peermoe("doctor", *target, expected_code=1).stdout
     fleet = cluster.get_json(COORDINATOR, "/v1/fleet")
     assert {item["name"] for item in fleet["clinics"] if not item["promoted_release"]} == peers
     assert not any(item["last_problem"] for item in fleet["clinics"] if item["role"] == "storage")

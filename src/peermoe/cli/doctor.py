@@ -11,13 +11,20 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Final
 
 import typer
 from cryptography import x509
 from rich.filesize import decimal as format_bytes
 
-from peermoe.cli.node_api import create_api, load_node_config
+from peermoe.cli.node_api import (
+    ClinicOption,
+    ClusterOption,
+    ConfigOption,
+    create_api,
+    find_node,
+    load_node_config,
+)
 from peermoe.columns import get_text
 from peermoe.config import (
     ApiTlsConfig,
@@ -38,6 +45,7 @@ from peermoe.http_api.tls import create_tls_context, load_certificate_chain
 from peermoe.ledger.records import load_genesis
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
+from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.text import TextFilter, Vocabulary
 from peermoe.transport.dial import create_listener, resolve_host
 
@@ -337,10 +345,23 @@ def _list_checks(config: ClinicConfig | CoordinatorConfig) -> Iterator[tuple[str
             yield "peer port", partial(_check_peer_port, config, query, config.listen_address)
 
 
-def diagnose_node(config: Annotated[Path, typer.Option(help="The node's configuration.")]) -> None:
+def _find_config_file(config: Path | None, cluster: Path | None, clinic: str | None) -> Path:
+    if config and not cluster and not clinic:
+        return config
+    api_url = find_node(config, cluster, clinic).url
+    assert cluster
+    manifest = load_manifest(cluster)
+    return next(
+        Path(node.config_file) for node in (*manifest.servers, *manifest.clinics) if node.api_url == api_url
+    )
+
+
+def diagnose_node(
+    config: ConfigOption = None, cluster: ClusterOption = None, clinic: ClinicOption = None
+) -> None:
     """Check a node's certificates, clock, ports and exports. The exit code is 1 if any check fails."""
     failure_count = 0
-    for name, check in _list_checks(load_node_config(config)):
+    for name, check in _list_checks(load_node_config(_find_config_file(config, cluster, clinic))):
         try:
             typer.echo(f"ok    {name}: {check()}")
         except (InputError, RefusalError) as error:
