@@ -146,3 +146,14 @@ def test_a_rollback_repeats_a_background_request_once_as_an_urgent_one():
         assert driver.machine._repairer.gather_holders(1, version) is None
         advance_time(driver, 1)
     assert [request.is_background for _, request in driver.list_messages(control.Replicate)] == [True, False]
+
+
+def test_two_copies_of_a_release_suffice_if_no_third_clinic_has_room():
+    driver = create_driver_with_releases(1)
+    for name in "ad":
+        driver.connect_clinic(name, capacity_bytes=10**10)
+        driver.machine._context.fleet.held_bytes[name] = 10**10
+    driver.messages.clear()
+    advance_time(driver, 2)
+    assert driver.view.state.retention_limit is None
+    assert (driver.view.list_under_replicated(), driver.list_messages(control.Replicate)) == ([], [])

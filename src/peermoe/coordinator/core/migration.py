@@ -82,7 +82,7 @@ class MigrationTracker:
         if not (parent and (terms or any(map(table.is_released, computed.added_ids)))):
             return
         # They have most of the inputs, and the lineage's next merge prefers them too.
-        holders = [peer.name for peer in parent.holders if context.fleet.can_hold(peer.name)]
+        holders = [peer.name for peer in parent.holders if context.fleet.can_accept(peer.name)]
         if len(roots := context.placement.complete_roots(holders)) < 2:
             return
         released = tuple(term for found in terms.values() for term in found)

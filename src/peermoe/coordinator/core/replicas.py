@@ -152,7 +152,7 @@ class ReplicaIndex:
         for name in fleet.inbound_names:
             if len(names) >= _RELEASED_COPY_COUNT:
                 break
-            if fleet.can_hold(name):
+            if fleet.can_accept(name):
                 names.add(name)
         return min(max(len(names), _COPY_COUNT), _RELEASED_COPY_COUNT)
 
