@@ -157,3 +157,13 @@ def test_two_copies_of_a_release_suffice_if_no_third_clinic_has_room():
     advance_time(driver, 2)
     assert driver.view.state.retention_limit is None
     assert (driver.view.list_under_replicated(), driver.list_messages(control.Replicate)) == ([], [])
+
+
+def test_a_rollback_waits_for_a_second_copy_of_its_remainder_unless_it_has_none():
+    driver, roots = create_merged_driver()
+    head, gather_holders = driver.view.state.get_head(0), driver.machine._repairer.gather_holders
+    lost = control.Lost([Pin(0, 0, head.remainder_digest)])
+    driver.send_messages(roots[0], lost)
+    assert gather_holders(0, head) is None
+    driver.send_messages(roots[1], lost)
+    assert set(gather_holders(0, head)) == set(roots)

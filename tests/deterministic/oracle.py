@@ -81,7 +81,7 @@ class Oracle:
         # The ledger's sequence at a contribution's first submission, and at a (clinic, expert)'s last move.
         self._submission_sequences = {}
         self._move_sequences = {}
-        self._served, self._join_sequences = {}, {}
+        self._served = {}
         # By (expert, base digest, digest): the save, and the sequences of the last refusal and open request.
         self._saved_deltas, self._delta_refusals, self._requests = {}, {}, {}
         self._open_request_counts = Counter()
@@ -220,8 +220,6 @@ class Oracle:
                 self.pending[record.contribution_id] = saved, self._record_holders(record)
             case records.HoldersChanged():
                 self.blob_holders[record.expert, record.blob_digest] = self._record_holders(record)
-            case records.ClinicJoined():
-                self._join_sequences[record.clinic] = len(self.records)
             case records.LineageSplit():
                 self.chains[record.lineage] = list(self.chains[record.source])
                 self._digests.setdefault((record.lineage, 0), self._digests[record.expert, 0])
@@ -308,8 +306,6 @@ class Oracle:
             deferred = self._deferred.get((record.expert, record.restored_version), {})
             for identity in record.retired_contributions:
                 self._retire_contribution(identity)
-            if remainder_digest:
-                self._forget_replaced_holders(record.expert, remainder_digest)
         elif record.contributions:
             self._check_merge(record, parent_digest, parent_remainder, deferred)
             remainder_digest = record.remainder_digest
@@ -322,16 +318,6 @@ class Oracle:
         self.blob_holders[record.expert, get_blob_digest(record)] = self._record_holders(record)
         if getattr(record, "contributions", ()) and remainder_digest:
             self.blob_holders[record.expert, remainder_digest] = self._record_holders(record)
-
-    def _forget_replaced_holders(self, expert, digest):
-        """An earlier version's record may still name a clinic that has since returned without the blob."""
-        self.blob_holders[expert, digest] = {
-            name: sequence
-            for name, sequence in self.blob_holders[expert, digest].items()
-            if self._join_sequences.get(name, 0) < sequence
-            or self._nodes[name].is_unrepaired
-            or any(pin.digest == digest for pin in self._nodes[name].pins)
-        }
 
     def _retire_contribution(self, identity):
         assert identity in self.pending, f"P2: the retired {identity} is not unmerged here"

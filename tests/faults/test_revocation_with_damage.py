@@ -9,7 +9,7 @@ from tests.support.commands import run_peermoe, wait_until
 
 
 @pytest.mark.long_fault
-def test_revocation_keeps_a_release_whose_other_copy_is_damaged(tmp_path):
+def test_revocation_keeps_a_release_whose_other_copies_are_damaged(tmp_path):
     arguments = ("--no-train", "--model", "synthetic", "--expert-size", "1MiB", "--encoding", "float32")
     with LocalCluster(tmp_path, *arguments, "--round-interval", 1, clinic_count=5) as cluster:
 
@@ -24,17 +24,18 @@ def test_revocation_keeps_a_release_whose_other_copy_is_damaged(tmp_path):
                 for name in cluster.clinic_names
                 if (path := Path(cluster.nodes[name].state_directory) / "blobs" / digest).exists()
             }
-            return len(paths) == 2 and paths
+            return len(paths) == 3 and paths
 
         cluster.wait_for_round(2)
         record = merge_delta(0)
         digest = record.get("package_digest") or record["digest"]
         cluster.post_json(COORDINATOR, "/v1/releases", {"name": "v1"})
         merge_delta(1)
-        (revoked_name, _), (_, remaining_file) = wait_until(find_copies).items()
-        content = bytearray(remaining_file.read_bytes())
-        content[-1] ^= 1
-        remaining_file.write_bytes(content)
+        (revoked_name, _), *remaining = wait_until(find_copies).items()
+        for _, path in remaining:
+            content = bytearray(path.read_bytes())
+            content[-1] ^= 1
+            path.write_bytes(content)
         run_peermoe("revoke", revoked_name, "--cluster", cluster.manifest_file)
         status = cluster.wait_for_json(
             COORDINATOR, "/v1/status", lambda item: item["lost_count"] or not item["under_replicated_count"]

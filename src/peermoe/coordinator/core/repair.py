@@ -154,10 +154,21 @@ class Repairer:
     def gather_holders(
         self, lineage: int, version: Version | ReleasedVersion, excluded: Collection[str] = ()
     ) -> tuple[str, ...] | None:
-        """Return two live holders of the version's package, or request copies and return None."""
-        return self._gather_copies(
-            describe_blob(self._state, lineage, version.blob_digest, version), 2, excluded
-        )
+        """Return two live holders of the version's package, or request copies and return None.
+
+        Its remainder gets two too, unless no live clinic has one: the weights do not need it.
+        """
+        package = describe_blob(self._state, lineage, version.blob_digest, version)
+        holders = self._gather_copies(package, 2, excluded)
+        if version.remainder_digest:
+            remainder = describe_blob(self._state, lineage, version.remainder_digest, version)
+            reporters = set(self.replicas.find_reporters(remainder))
+            if confirmed := self._gather_copies(remainder, 2, excluded):
+                if not reporters.issuperset(remainder.holders):
+                    self.record_holders(remainder, confirmed)
+            elif any(map(self._fleet.can_send_copies, reporters.difference(excluded))):
+                return None
+        return holders
 
     def record_holders(self, blob: LiveBlob, holders: tuple[str, ...]) -> None:
         version = blob.version if blob.is_package else None
