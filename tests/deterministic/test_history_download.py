@@ -4,10 +4,10 @@ import contextlib
 
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import flood_with_deltas, save_valid_delta, submit_delta
-from tests.deterministic.hourly_network import open_network
-from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES, ServerByteCounter
+from tests.deterministic.restart_loops import ServerByteCounter
 from tests.deterministic.test_allowance_liveness import (
     RESTART_TIMEOUT_S,
+    open_hourly_network,
     wait_for_clinics,
 )
 
@@ -17,7 +17,7 @@ CLINIC_COUNT, ROUND_COUNT, STALE_COUNT = 7, 30, 20
 @contextlib.contextmanager
 def open_network_with_stale_deltas(follows_flood):
     """Yield the network, its byte counter and the author."""
-    with open_network(0, CLINIC_COUNT, 8, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES) as network:
+    with open_hourly_network(CLINIC_COUNT) as network:
         counter, active = ServerByteCounter(network), find_active(network)
         next(node for node in network.coordinators if node is not active).stop_process()
         clinic, stale_base = network.clinics["clinic-0"], network.get_context().state.get_head(0)

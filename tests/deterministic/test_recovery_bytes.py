@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermoe.enrolment.genesis import ModelSettings
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import flood_with_deltas
 from tests.deterministic.hourly_network import open_network
@@ -61,16 +62,22 @@ def test_reconnections_of_all_nodes_stay_within_a_tiny_allowance(clinic_count):
         1.0,
         restarts_all=True,
         keeps_disks=True,
-        round_count=5,
         allowance_bytes=TINY_ALLOWANCE_BYTES,
     )
     assert used_share < 1
     assert first_recovery_s < 60
 
 
-def test_rounds_of_a_tiny_model_merge_every_expert_within_the_allowance():
+# With seed 7, the merges wait for tokens beyond the round's deadline.
+@pytest.mark.parametrize("seed", mark_exhaustive([0, 7], excluding=[7]))
+def test_rounds_of_a_tiny_model_merge_every_expert_within_the_allowance(seed):
+    # With masks, three clinics would have only one expert in common.
+    settings = ModelSettings(model="synthetic", expert_bytes=280, options={"expert_count": 64}, masking=False)
+
     def list_merged_experts(allowance_bytes):
-        with open_network(0, 3, interval_s=60, clinic_allowance_bytes=allowance_bytes) as network:
+        with open_network(
+            seed, 3, interval_s=60, clinic_allowance_bytes=allowance_bytes, settings=settings
+        ) as network:
             counter = ServerByteCounter(network)
             for _ in range(4):
                 network.run_round()

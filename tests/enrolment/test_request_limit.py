@@ -15,8 +15,7 @@ from tests.support.deployment import SMALL_MODEL, Deployment
 
 # A call that takes longer has waited for the limiter.
 MIN_WAIT_S = 5
-# A round's allowance is that of hourly rounds, but a wait for it takes seconds.
-ARGUMENTS = ("--witnesses", 3, "--round-interval", 300, *SMALL_MODEL)
+ARGUMENTS = ("--witnesses", 3, *SMALL_MODEL)
 
 
 def measure_duration(function, *arguments):

@@ -154,7 +154,9 @@ class CoordinatorDialer:
                     min_delay_s = max(
                         dialled_at + self.limiter.idle_probe_s - self._loop.time(), _MIN_REDIAL_S
                     )
-                await self._wait_to_redial(closed_at, min_delay_s, connected.is_set() and error is result)
+                await self._wait_to_redial(
+                    address, closed_at, min_delay_s, connected.is_set() and error is result
+                )
 
     async def wait_for_disconnect(
         self,
@@ -219,13 +221,17 @@ class CoordinatorDialer:
         connection.abort()
         return RefusalError("forbidden", "the node there is not a coordinator")
 
-    async def _wait_to_redial(self, closed_at: float, min_delay_s: float, has_sent_hello: bool) -> None:
+    async def _wait_to_redial(
+        self, address: str, closed_at: float, min_delay_s: float, has_sent_hello: bool
+    ) -> None:
         failed_at, jitter = self._loop.time(), random.uniform(0.5, 1.5)
         hello_s = has_sent_hello * CLIENT_HELLO_BYTES / (_HANDSHAKE_SHARE * self.limiter.refill_rate)
         while True:
             outage_s = failed_at - max(closed_at, self._outage_started_at)
+            # The SYNs for an absent standby would otherwise take a quarter of a small bucket.
+            share = 1 if self.limiter.is_refill_slow and self._is_spare(address) else _OUTAGE_SHARE
             delay_s = max(
-                min(_OUTAGE_SHARE * outage_s, self.limiter.idle_probe_s), min(outage_s, hello_s), min_delay_s
+                min(share * outage_s, self.limiter.idle_probe_s), min(outage_s, hello_s), min_delay_s
             )
             if (remaining_s := failed_at + jitter * delay_s - self._loop.time()) <= 0:
                 return

@@ -16,6 +16,7 @@ from peermoe.transport.limiter import ByteLimiter
 _PAGE_BYTES = 256 << 10
 # A smaller page would be mostly headers.
 _MIN_PAGE_BYTES = 1 << 10
+_TURN_BYTES = 8 << 10
 _MAX_RETRY_DELAY_S = 300.0
 
 
@@ -27,8 +28,7 @@ class HistoryCopier:
 
     async def read_page(self, last_index: int) -> list[Batch]:
         """Return the batches up to `last_index` that the spare tokens cover."""
-        page_bytes = self._count_page_bytes()
-        if not page_bytes or self._archive.first_index > last_index:
+        if self._archive.first_index > last_index or not (page_bytes := self._count_page_bytes()):
             return []
         batches = await self._archive.read_batches(last_index, page_bytes, is_backward=True)
         self._limiter.take_spare_tokens(count_batch_bytes(batches))
@@ -36,7 +36,12 @@ class HistoryCopier:
 
     def _count_page_bytes(self) -> int:
         byte_count = int(min(_PAGE_BYTES, self._limiter.count_spare_tokens()))
-        return byte_count if byte_count >= _MIN_PAGE_BYTES and not self._limiter.has_low_clinic else 0
+        if byte_count < _MIN_PAGE_BYTES:
+            return 0
+        if not self._limiter.has_low_clinic:
+            return byte_count
+        # A clinic's refill goes first, but may take minutes, in which a short history stays under-replicated.
+        return min(byte_count, _TURN_BYTES) * self._limiter.take_turn("history", _MIN_PAGE_BYTES)
 
     async def copy_history(self) -> None:
         # connection -> the time of the next attempt and the delay before it, after one without progress

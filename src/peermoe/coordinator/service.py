@@ -173,8 +173,10 @@ class CoordinatorService:
 
     async def list_under_replicated(self) -> list[str]:
         """Raises RefusalError if this coordinator may have been replaced."""
-        is_replicated = not self.get_core().view.list_under_replicated()
-        is_optional = not (is_replicated and self.limiter.take_turn("status", _STATUS_READ_BYTES))
+        is_starved = (
+            self.limiter.count_spare_tokens() <= 0 and not self.get_core().view.list_under_replicated()
+        )
+        is_optional = not (is_starved and self.limiter.take_turn("status", _STATUS_READ_BYTES))
         try:
             async with self.confirm_reads(is_optional=is_optional):
                 subjects = await self._list_under_replicated_blobs(is_optional)
@@ -325,10 +327,7 @@ class CoordinatorService:
             deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
             has_plan = sessions.deliver_plans(deliveries)
             if output.needs_commit:
-                is_depleted = self.limiter.is_depleted
                 await self._commit_records(view, output.records)
-                if is_depleted and (delay_s := self._loop.time() - started_at) > STALL_S:
-                    core.send_event(events.CommitDelayed(delay_s))
                 # A majority still answers, so the higher epoch is not that of a coordinator taking over.
                 superseded_at = (
                     (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None

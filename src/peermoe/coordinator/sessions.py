@@ -235,8 +235,10 @@ class Sessions:
         ratios: dict[str, float] = {}
         for tick in itertools.count():
             for _ in range(1 + len(self.connections) // _SCANNED_CLINICS_PER_TICK):
+                was_delayed = self._limiter.delays_control_frames
                 await asyncio.sleep(2 * TICK_S)
-                self._core.send_event(events.Tick())
+                is_delayed = was_delayed and self._limiter.delays_control_frames
+                self._core.send_event(events.FramesDelayed(2 * TICK_S) if is_delayed else events.Tick())
             now, current = self._loop.time(), view.get_round()
             urgent_period_s = self._compute_urgent_probes(view.deadline_s)[1]
             if current and (current.is_extended or current.elapsed_s > urgent_period_s):

@@ -21,7 +21,8 @@ _CLINIC_BYTES, _CONTRIBUTION_BYTES, _MERGE_BYTES, _HEAD_BYTES = 8_000, 1_200, 1_
 # A masked contribution's sketches, key holders and seal; see journal/sealed-batches.md.
 _MASKING_BYTES = 600
 # What a clinic's part of a round's grant leaves for these and for a snapshot of the ledger.
-_MAX_CONTROL_BYTES = 250_000
+_MAX_CONTROL_BYTES = 150_000
+_MAX_TINY_ALLOWANCE_BYTES = 600_000
 
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
@@ -60,13 +61,15 @@ def create_allowance(genesis: NetworkCreated, period_s: float) -> Allowance:
     """The shares depend only on the genesis, because all nodes must agree on them."""
     clinic_bytes = compute_clinic_allowance(genesis)
     # Three clinics each pay for an update of the shared parts, and for a third of the sum's fixed cost.
-    round_bytes = 3 * ModelLayout(genesis.model).shared.file_size + _MAX_CONTROL_BYTES
+    shared_bytes = ModelLayout(genesis.model).shared.file_size
+    round_bytes = 3 * shared_bytes + _MAX_CONTROL_BYTES
     if round_bytes <= WIDE_SHARES.round * clinic_bytes:
         return Allowance(clinic_bytes, period_s, WIDE_SHARES)
-    if MEDIUM_SHARES.round * clinic_bytes < _MAX_CONTROL_BYTES:
+    if clinic_bytes < _MAX_TINY_ALLOWANCE_BYTES:
         return Allowance(clinic_bytes, period_s, TINY_SHARES)
     # Each founding witness has a clinic, and five divide that cost further.
-    return Allowance(clinic_bytes, period_s, MEDIUM_SHARES if len(genesis.witnesses) >= 5 else TIGHT_SHARES)
+    is_medium = len(genesis.witnesses) >= 5 and 2 * shared_bytes <= MEDIUM_SHARES.round * clinic_bytes
+    return Allowance(clinic_bytes, period_s, MEDIUM_SHARES if is_medium else TIGHT_SHARES)
 
 
 def estimate_restart_wait_s(genesis: NetworkCreated, rounds: RoundConfig) -> float:
@@ -106,8 +109,8 @@ def check_model_size(
         round_bytes += ModelLayout(spec).shared.file_size
     period_s = estimate_period_s(genesis, rounds.interval_s, rounds.deadline_s)
     allowance = create_allowance(genesis, period_s)
-    # Between rounds the buckets fill, and a round may use what exceeds their reserves.
-    share = allowance.shares.round + bool(rounds.interval_s) * allowance.shares.clinics / 2
+    # A slow network's round also uses the buckets, and its grant is smaller only if the shared parts are.
+    share = max(allowance.shares.round, TIGHT_SHARES.round + TIGHT_SHARES.clinics / 2)
     if round_bytes > (grant_bytes := int(share * clinic_count * clinic_bytes)):
         raise InputError(
             f"a round's messages and shared parts take about {round_bytes} bytes, but the coordinator's "

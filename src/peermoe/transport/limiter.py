@@ -123,6 +123,15 @@ class ByteLimiter:
         return any(account.cost_factor == 1 for account in self._requests[Priority.REFILL])
 
     @property
+    def delays_control_frames(self) -> bool:
+        """Whether this node or a peer waits for the tokens of a commit or a small frame."""
+        return (
+            bool(self._requests[Priority.CONTROL])
+            or any(rank == URGENT_RANK for rank, _ in self._waiters.values())
+            or any(account.priority == Priority.CONTROL for account in self._blocked)
+        )
+
+    @property
     def is_low(self) -> bool:
         """The gap below the reserve keeps two buckets from passing the same tokens back and forth."""
         self._refill_tokens()
@@ -156,7 +165,9 @@ class ByteLimiter:
     def open_first_epoch(self) -> None:
         """A new network's time before its first round has an allowance of its own."""
         self.open_round()
-        self._level = self._capacity
+        # The clinics' buckets were empty when it began, so it may fill them.
+        self._round_level += self.allowance.shares.clinics * self._clinic_count * self.allowance.clinic_bytes
+        self._round_capacity, self._level = self._round_level, self._capacity
 
     def open_epoch(self) -> None:
         """Call only for an epoch that `EpochGrants` allows, once a quorum has promised it."""

@@ -1,6 +1,7 @@
 """Fits the retention window and a round in the declared capacities. See journal/declared-capacity.md."""
 
 import math
+from collections import Counter
 from collections.abc import Collection
 
 from peermoe.blobs.update_codec import UpdateCodec
@@ -48,8 +49,10 @@ def choose_fitting_experts(context: Context) -> set[int] | None:
     count = next((n for n in range(max_count, 1, -1) if _holds_copies(free_bytes, n * expert_bytes, 2)), 1)
     if count == max_count:
         return None
-    used = sorted(set[int]().union(*(member.usage for member in fleet.members.values())))
-    experts = used or list(range(state.genesis.model.expert_count))
+    user_counts = Counter(expert for member in fleet.members.values() for expert in member.usage)
+    min_count = context.authors.get_min_count() if state.genesis.is_masked else 1
+    experts = sorted(expert for expert, user_count in user_counts.items() if user_count >= min_count)
+    experts = experts or list(range(state.genesis.model.expert_count))
     offset = (state.round_number + state.round_number // len(experts)) * count % len(experts)
     # Earlier contributions may await further authors, and then free their space. Every second round puts
     # them first, so that one which finds none cannot stop the other experts.

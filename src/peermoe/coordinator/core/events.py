@@ -83,8 +83,8 @@ class CohortsDecided(_Item, frozen=True):
     changes: Sequence[Split | Move]
 
 
-class CommitDelayed(_Item, frozen=True):
-    """A commit has waited for the byte limiter, and with it the messages that clinics must answer."""
+class FramesDelayed(_Item, frozen=True):
+    """Commits or messages have waited for the byte limiter, which makes no clinic late."""
 
     delay_s: float
 
@@ -218,7 +218,7 @@ Event = (
     | RevocationRequested
     | CopiesVerified
     | TokenLevelChanged
-    | CommitDelayed
+    | FramesDelayed
     | SharedSampleSized
     | SharedWeightsComputed
     | SharedStepEnded

@@ -113,7 +113,7 @@ class CoordinatorMachine:
                 self._closed_round, self._is_deciding_cohorts = self._scheduler.close_round(changes), False
             case events.CopiesVerified(request, is_intact):
                 self._departures.handle_verification(request, is_intact)
-            case events.CommitDelayed(delay_s):
+            case events.FramesDelayed(delay_s):
                 self._scheduler.postpone_deadlines(delay_s)
             case events.TokenLevelChanged(allows_repair):
                 self._repairer.has_allowance = allows_repair

@@ -92,8 +92,8 @@ def list_warnings(status: Status, absent_witnesses: Collection[str], hosts: Mapp
     if status.retention_limit is not None:
         warnings.append(
             "`disk_limit_mb` leaves no room for third copies, and a rollback to a round reaches back "
-            f"{status.retention_limit} merges. Merges stop if heads and releases fill it. Raise the limit, "
-            "or delete releases."
+            f"{status.retention_limit} merges. At 0, rounds may train fewer experts, and merges stop if "
+            "heads and releases fill the limit. Raise it, or delete releases."
         )
     if status.disk_fault:
         warnings.append(f"The coordinator has a disk fault: {status.disk_fault}.")
