@@ -99,3 +99,5 @@ Milliseconds for one contribution, on one core of a shared AMD EPYC, with the sa
 
 Each group is a batch of its own, so a holder's work follows its group, whether the expert has 24 authors or 1,000. An opened sum travels as 32-bit integers, half the bytes of
 an unmasked partial sum, and the reduction tree limits how many of them one peer receives.
+With 1,000 contributions of 60,000 values on 24 holders, in one process over TLS and with one holder paused, all three roots got the exact sum. A holder had received 22.6 MB of
+contributions, and sent at most 1.0 MB for the merge.

@@ -1,26 +1,13 @@
 import asyncio
 from unittest import mock
 
-import msgspec
 import pytest
 
 from peermoe.blobs.store import Pin
 from peermoe.clinic import holder as holder_module
 from peermoe.clinic.holder import Holder
-from peermoe.errors import InputError
-from peermoe.protocol.control import Declaration, Replicate
+from peermoe.protocol.control import Replicate
 from tests.blobs.test_store import create_entry, open_store
-
-DECLARATION = Declaration(0, 0, "a" * 64, "b" * 64, 10)
-
-
-@pytest.mark.parametrize(("author", "metadata"), [("north", 1.5), ("south", DECLARATION)])
-def test_state_of_another_clinic_is_refused(author, metadata):
-    context = mock.Mock()
-    context.name = "north"
-    context.store.pins = {Pin(0, 0, DECLARATION.digest, author): msgspec.msgpack.encode(metadata)}
-    with pytest.raises(InputError, match="another clinic than north"):
-        Holder(context)
 
 
 async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(monkeypatch):

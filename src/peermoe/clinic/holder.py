@@ -19,7 +19,7 @@ from peermoe.blobs.upload import place_blobs, request_store
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.key_shares import KeyShare, extend_key_share, read_key_share
 from peermoe.durations import POLL_S, STALL_S
-from peermoe.errors import InputError, RefusalError
+from peermoe.errors import RefusalError
 from peermoe.masking.contribution import MaskedBlob, is_masked
 from peermoe.masking.shares import create_seed_set, get_share_seeds, select_seeds
 from peermoe.protocol.control import Held, Lost, Replicate, SendShare
@@ -36,14 +36,6 @@ _MIN_REPLICATION_COUNT = 2
 
 class Holder:
     def __init__(self, context: ClinicContext, is_inbound: bool = True) -> None:
-        for pin, metadata in context.store.pins.items():
-            # Only an author stores its declaration, which is an array, where holders store a norm or a map.
-            if pin.clinic and isinstance(msgspec.msgpack.decode(metadata), list) != (
-                pin.clinic == context.name
-            ):
-                raise InputError(
-                    f"state_directory belongs to another clinic than {context.name}; move it away"
-                )
         self._context = context
         self._replications: dict[Hashable, Replicate] = {}
         slot_count = max(_REPLICATION_BYTES // (2 * context.layout.max_file_size), _MIN_REPLICATION_COUNT)

@@ -77,8 +77,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         # None of the node's tasks has run yet.
         if node.witness:
             node.witness.require_owner(owner)
-        if not has_owner:
-            check_pin_owner(config.state_directory, node.context.store.pins, owner.clinic)
+        check_pin_owner(config.state_directory, node.context.store.pins, owner.clinic)
         # A clinic that 0.1.0 started, but that never joined, has stored nothing.
         if is_legacy and (node.context.store.pins or any(node.weights.get_stored_versions().values())):
             node.adopt_state = partial(_adopt_legacy_state, node, owner)

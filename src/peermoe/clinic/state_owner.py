@@ -45,7 +45,7 @@ def check_owner(path: Path, stored: StateOwner, expected: StateOwner) -> None:
 
 
 def check_pin_owner(directory: Path, pins: Mapping[Pin, bytes], clinic: str) -> None:
-    """For a directory without a record. A contribution's metadata is a list only at its author."""
+    """A contribution's metadata is a list only at its author."""
     for pin, metadata in pins.items():
         if pin.clinic and isinstance(msgspec.msgpack.decode(metadata), list) != (pin.clinic == clinic):
             raise InputError(f"{directory} belongs to another clinic than {clinic}; {_MOVE_ADVICE}")
