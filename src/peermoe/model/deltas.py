@@ -65,10 +65,8 @@ def _sum_squares_by_index(change: Vector | Factors, basis: Basis) -> NDArray[np.
 
 def measure_square_sum(change: Change, basis: Basis | None) -> float:
     """Return the squared L2 norm of the dense form of `change`."""
-    if isinstance(change, Factors):
-        return float(np.vdot(change.left.T @ change.left, change.right @ change.right.T))
     if not isinstance(change, Coordinates):
-        return float(np.vdot(change, change))
+        return float(np.vdot(dense := expand_change(change, None), dense))
     group_sizes = 1 if basis is None else basis.counts if basis.axis else basis.counts[:, None]
     return float(np.vdot(change.values * group_sizes, change.values))
 
