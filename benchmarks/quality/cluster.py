@@ -55,15 +55,20 @@ def predict_served_labels(dataset: Dataset, manifest: Manifest, clinic: Clinic) 
     return parse_rows(answer["predictions"], dataset.labels)
 
 
-def score_served_models(dataset: Dataset, manifest: Manifest) -> dict:
+def predict_test_notes(dataset: Dataset, manifest: Manifest) -> dict[str, Predictions]:
     with ThreadPoolExecutor(_CLIENT_COUNT) as pool:
         futures = {
             c.name: pool.submit(predict_served_labels, dataset, manifest, c) for c in dataset.scored_clinics
         }
-    return score_clinics(dataset.scored_clinics, lambda clinic: futures[clinic.name].result())
+    return {name: future.result() for name, future in futures.items()}
 
 
-def _score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
+def score_served_models(dataset: Dataset, manifest: Manifest) -> dict:
+    predictions = predict_test_notes(dataset, manifest)
+    return score_clinics(dataset.scored_clinics, lambda clinic: predictions[clinic.name])
+
+
+def score_cluster(dataset: Dataset, manifest_path: Path) -> dict:
     score = score_served_models(dataset, load_manifest(manifest_path))
     if not dataset.unseen_clinics:
         return score
@@ -110,4 +115,4 @@ def run_cluster(dataset: Dataset, round_count: int = ROUND_COUNT, paused_fractio
         path,
         report,
     ):
-        return _score_cluster(dataset, path) | {"report": report}
+        return score_cluster(dataset, path) | {"report": report}

@@ -6,14 +6,17 @@ import itertools
 import numpy as np
 import pytest
 
-from benchmarks.quality.cluster import run_cluster
+from benchmarks.quality.cluster import predict_test_notes, score_cluster, train_cluster
 from benchmarks.quality.datasets import CORRUPTIONS, Clinic, generate_dataset, generate_short_dataset
-from benchmarks.quality.federated import create_network, run_product, score_network
+from benchmarks.quality.federated import create_network, create_shared_predictor, run_product, score_network
 from benchmarks.quality.hourly import run_changed_practice
+from benchmarks.quality.metrics import score_clinics
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.matching.protocol import Move, Split
 from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
+from peermoe.model.prediction import ABSTAINED
 from peermoe.simulation.network import Settings
+from peermoe.testing.cluster.manifest import load_manifest
 
 BODY_PARTS = [
     "ankle",
@@ -252,12 +255,23 @@ def test_the_shared_layer_does_not_oscillate_when_all_clinics_are_small():
 
 
 def test_the_simulator_agrees_with_the_real_cluster(dataset):
-    # Until the third round, the two differ only by rounding, which the random masks dither. The standard
-    # deviations are about 0.02 and 0.07.
+    # Until the third round, the two differ only by rounding, which the random masks dither. That changes
+    # the route of a few percent of the notes, and with it a small clinic's accuracy by several points.
     # With fewer clinics, the coordinator's byte allowance would also shrink the shared sample.
-    real, simulated = run_cluster(dataset, round_count=2), run_product(dataset, round_count=2)
-    assert real["accuracy"] == pytest.approx(simulated["accuracy"], abs=0.2)
-    assert real["shared"]["accuracy"] == pytest.approx(simulated["shared"]["accuracy"], abs=0.5)
+    with train_cluster(dataset, 2) as (manifest_path, _):
+        served = predict_test_notes(dataset, load_manifest(manifest_path))
+        real = score_cluster(dataset, manifest_path)
+    network = create_network(create_spec(dataset.labels), dataset.clinics, DEFAULT_STRATEGY, Settings())
+    for _ in range(2):
+        network.run_round()
+    differences = []
+    for clinic in dataset.scored_clinics:
+        actual, expected = served[clinic.name], network.answer_texts(clinic.name, clinic.test_texts)
+        is_answered = (actual.label_indices != ABSTAINED) & (expected.label_indices != ABSTAINED)
+        differences += np.abs(actual.probabilities - expected.probabilities)[is_answered].sum(axis=1).tolist()
+    exported = score_clinics(dataset.unseen_clinics, create_shared_predictor(network))
+    assert np.quantile(differences, 0.75) < 0.005
+    assert real["shared"]["accuracy"] == pytest.approx(exported["accuracy"], abs=0.5)
 
 
 def test_late_contribution_to_a_closed_lineage_is_dropped():
