@@ -20,5 +20,8 @@ and its nodes were replaced under new keys. The history of 32 rounds and 1,021 s
 
 84 further schedules passed, half of them with masks. So did 115 s of masked load on real processes, in which domains were paused, cut off, wiped and put back to old disks.
 
-**Open.** With 12 clinics and masks, the round in which a domain was killed included 95% of the others' contributions. One lineage was deferred, probably with fewer than three authors left.
+A domain that failed again just after its return counted as both returned and missing, which looked like an outage of the coordinator's own link. The simulated round took 10.5 s instead of 1.3 s. Each node now counts once.
+
+**Open.** With 12 clinics and masks, the round in which a domain was killed included 80% to 100% of the others' contributions: lineages left with fewer than three authors wait for the next round.
+On a loaded machine, some rounds within seconds of a domain's return took 3 to 4 s longer, and one included 62%; the simulation shows neither.
 The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them; every clinic serves them meanwhile.

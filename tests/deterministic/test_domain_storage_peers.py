@@ -37,10 +37,14 @@ DOMAIN_FAULTS = {
 }
 
 
-def run_faulty_round(seed, fault, used_count=4):
-    """Return the times of a usual round, the faulty one and the next. No domain ever gets two key shares."""
+def open_masked_network(seed, used_count=4):
     options = {"expert_count": 4, "used_expert_count": used_count, "experts_per_round": used_count}
     settings = ModelSettings(model="synthetic", expert_bytes=4096, masking=True, options=options)
+    return open_network(seed, CLINIC_COUNT, links=LINKS, settings=settings)
+
+
+def run_faulty_round(seed, fault, used_count=4):
+    """Return the times of a usual round, the faulty one and the next. No domain ever gets two key shares."""
     checked_ids = set()
 
     def check_shares():
@@ -54,7 +58,7 @@ def run_faulty_round(seed, fault, used_count=4):
                 assert all(len(item) == 1 for item in indices.values()), pending
                 checked_ids.add(identity)
 
-    with open_network(seed, CLINIC_COUNT, links=LINKS, settings=settings) as network:
+    with open_masked_network(seed, used_count) as network:
         network.inject_faults, times = check_shares, []
         for arguments in ((), DOMAIN_FAULTS[fault], ()):
             times.append(network.run_round(*arguments))
@@ -75,6 +79,20 @@ def test_fault_adds_little_and_no_domain_gets_two_key_shares(fault):
     usual, faulty, following = run_faulty_round(0, fault)
     assert faulty.p99_s < usual.p99_s + (4 if "coordinator" in fault else 1.5)
     assert usual.inclusion == faulty.inclusion == following.inclusion == 1
+
+
+def test_domain_that_fails_again_after_its_return_is_not_awaited():
+    with open_masked_network(0) as network:
+        usual = network.run_round()
+        nodes = [node for node in network.clinics.values() if node.config.domain == "west"]
+        disks = [node.stop_process() for node in nodes]
+        network.advance_time(30)
+        for node, disk in zip(nodes, disks, strict=True):
+            node.start_process(disk)
+        network.run_until(
+            lambda: all(node.service and node.service.context.link.joined_sequence for node in nodes)
+        )
+        assert network.run_round(kill_domain, 0.5).p99_s < usual.p99_s + 1.5
 
 
 @pytest.mark.parametrize(("seed", "used_count"), [(1, 2), (5, 4)])

@@ -37,5 +37,5 @@ class ReconnectionWindow:
         return (
             fleet.now < self._ends_at
             and missing_count > (0 if self._awaits_all else max(1, clinic_count // 10))
-            and 2 * (missing_count + len(self._returned_names)) > clinic_count
+            and 2 * (missing_count + len(self._returned_names - fleet.absent_names)) > clinic_count
         )
