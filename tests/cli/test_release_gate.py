@@ -56,6 +56,9 @@ def test_worse_release_needs_force_and_the_trail_names_each_actor(start_cluster,
         wait_until(lambda count=count: len(cluster.read_ledger("round_closed")) == count, 120, "the close")
         if count < 8:
             cluster.post_json(COORDINATOR, "/v1/rounds")
+    assert (
+        "control character" in run_command("release", "good", "--reason", "\x1b[2J", expected_code=1).stderr
+    )
     run_command("release", "good")
     run_command("promote", "good", "--reason", "=1+1, approuvé")
     wait_for_release("good")

@@ -1,6 +1,7 @@
 """Finds a running node from --config or --cluster, and calls its loopback API."""
 
 import asyncio
+import getpass
 import http.client
 import os
 import select
@@ -34,6 +35,13 @@ _WAIT_MESSAGE = (
 )
 
 
+def _get_login_name() -> str:
+    # A container's user ID may have no name.
+    with suppress(KeyError, OSError):
+        return os.environ.get("SUDO_USER") or getpass.getuser()
+    return f"uid {os.getuid()}"
+
+
 @dataclass(frozen=True)
 class NodeApi:
     url: str
@@ -51,8 +59,7 @@ class NodeApi:
         """Return the content and the headers. Raises RefusalError if the node refuses or does not answer."""
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         if self.is_coordinator and method != "GET":
-            user = os.environ.get("SUDO_USER") or os.environ.get("USER", "")
-            for name, text in (("X-User", user), ("X-Reason", self.reason)):
+            for name, text in (("X-User", _get_login_name()), ("X-Reason", self.reason)):
                 headers[name] = quote(text, errors="replace")
         try:
             with closing(

@@ -1,5 +1,6 @@
 """Sends an operator's HTTP request to the core, with who made it and why."""
 
+import unicodedata
 from urllib.parse import unquote
 
 from aiohttp import web
@@ -28,7 +29,9 @@ def send_operator_event(
 
 
 def _read_header(request: web.Request, name: str, max_length: int) -> str:
-    text = unquote(request.headers.get(name, "").encode(errors="surrogateescape")).strip()
+    text = " ".join(unquote(request.headers.get(name, "").encode(errors="surrogateescape")).split())
+    if any(unicodedata.category(character) == "Cc" for character in text):
+        raise RefusalError("bad_request", f"{name} has a control character")
     if len(text) > max_length:
         raise RefusalError("bad_request", f"{name} has {len(text)} characters; the limit is {max_length}")
     return text
