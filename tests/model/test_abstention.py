@@ -13,6 +13,7 @@ from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.prediction import ABSTAINED, compute_predictions
 from peermoe.model.protocol import SHARED
 from peermoe.simulation.network import Settings
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 LABELS = tuple("12345")
 BANKING_QUERIES = [
@@ -34,9 +35,9 @@ def find_repeated_words(clinic):
     return {word for word, count in counts.items() if count >= 2}
 
 
-def export_model(directory, clinics, round_count):
+def export_model(directory, clinics, round_count, is_masked=True):
     spec = registry.create_spec("builtin", LABELS)
-    network = create_network(spec, clinics, "usage", Settings(is_masked=False))
+    network = create_network(spec, clinics, "usage", Settings(is_masked=is_masked))
     for _ in range(round_count):
         network.run_round()
     path = directory / "model.safetensors"
@@ -44,13 +45,22 @@ def export_model(directory, clinics, round_count):
     return load_offline_model(path)
 
 
-@pytest.mark.parametrize("source", ["first", "second", "short"])
-def test_a_small_network_answers_its_own_notes_and_abstains_on_other_topics(tmp_path, source):
+@mark_known_bug("A small network abstains on more than 1% of its notes", is_intermittent=True)
+def test_four_masked_clinics_answer_the_second_generator_s_notes(tmp_path):
+    clinics = generate_dataset("second", "skew", 4, 0).clinics
+    predictions = export_model(tmp_path, clinics, 2).predict_texts([t for c in clinics for t in c.test_texts])
+    assert (abstention_rate := np.mean(predictions.label_indices == ABSTAINED)) < 0.02
+    with expect_known_bug():
+        assert abstention_rate <= 0.01
+
+
+@pytest.mark.parametrize(("source", "is_masked"), [("first", True), ("second", False), ("short", True)])
+def test_a_small_network_answers_its_own_notes_and_abstains_on_other_topics(tmp_path, source, is_masked):
     is_short = source == "short"
     clinics = (
         generate_short_dataset(3, 0, False, 200) if is_short else generate_dataset(source, "skew", 4, 0)
     ).clinics
-    model = export_model(tmp_path, clinics, 2)
+    model = export_model(tmp_path, clinics, 2, is_masked)
     # The model cannot read a note of which the two-note rule has withheld every word, and may abstain on it.
     trained_words = set().union(*map(find_repeated_words, clinics))
     texts = [text for clinic in clinics for text in clinic.test_texts]

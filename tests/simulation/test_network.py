@@ -271,7 +271,7 @@ def test_the_simulator_agrees_with_the_real_cluster(dataset):
         differences += np.abs(actual.probabilities - expected.probabilities)[is_answered].sum(axis=1).tolist()
     exported = score_clinics(dataset.unseen_clinics, create_shared_predictor(network))
     assert np.quantile(differences, 0.75) < 0.005
-    assert real["shared"]["accuracy"] == pytest.approx(exported["accuracy"], abs=0.5)
+    assert real["shared"]["accuracy"] == pytest.approx(exported["accuracy"], abs=0.2)
 
 
 def test_late_contribution_to_a_closed_lineage_is_dropped():
