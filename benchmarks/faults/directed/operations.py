@@ -120,13 +120,18 @@ def revoke_and_leave_with_pending_contributions(network):
 @register_schedule(**MATCHING)
 def revoke_whole_cohort(network):
     """A lineage whose members are all revoked merges the contributions that were kept, and then closes."""
-    first, second = network.outbound_names
-    wait_for_cohorts(network, [first, second], 0)
-    lineage = network.read_base(first, 0)["lineage"]
-    network.revoked_names |= {first, second}
-    network.call_coordinator("POST", "/v1/revocations", {"name": first, "keep_contributions": True})
-    network.call_coordinator("POST", "/v1/revocations", {"name": second})
+    third = next(name for name in network.inbound_names if name not in network.witness_host_names)
+    kept, *retired = cohort = [*network.outbound_names, third]
+    wait_for_cohorts(network, cohort, 0)
+    lineage = network.read_base(kept, 0)["lineage"]
+    # Otherwise the last members would move to the other cohort between the revocations.
+    network.pause_training()
+    network.revoked_names |= set(cohort)
+    network.call_coordinator("POST", "/v1/revocations", {"name": kept, "keep_contributions": True})
+    for name in retired:
+        network.call_coordinator("POST", "/v1/revocations", {"name": name})
     network.wipe_nodes(network.get_active_name())
+    network.resume_training()
     network.run_rounds_until(
         lambda: network.list_records("lineage_closed", lineage=lineage), "lineage_closed"
     )
