@@ -37,10 +37,14 @@ the allowance (calculated). That needs a ledger that loses committed records, an
 | Repair may start once a commit is paid | Holders that only lacked tokens were replaced, and a reconnection cost 65 kB | Early in an epoch, it waits while a clinic is low |
 | Clinics should await a restart loop's end as soon as they are low | An operator's third restart waited while the ledger had grants | Clinics count the free grants too |
 | A coordinator collects only what its own bucket lacks | A restarted clinic was refilled in transfers of 1,500 bytes | It also requests what it forwards |
+| SYNs are too small to matter | Those for an absent standby took 13 kB of a 50 kB bucket | Its back-off doubles |
+| API deltas may use 60% of the refill in a low bucket | With probes and confirmations that exceeded the refill, and a wiped clinic stayed empty | A delta needs the bucket to have regained twice its cost |
+| The other clinics may give their last tokens for any small frame | Tokens went back and forth, and ten fault tests timed out | Reverted |
 
 In a restart loop a clinic opens the TCP connection, and starts its handshake only if that outlives the last processes. It costs 330 bytes instead of 17 kB, and needs nothing stored.
 
 ## Not restored
 
 With empty buckets and no grant left, a reconnection still takes up to 5 minutes. Witnesses that lag by 40% of an allowance each still delay a takeover that needs them;
-the release before the limiter exceeded the allowance in that case.
+the release before the limiter exceeded the allowance in that case. A clinic that restarts while the others are
+still below half of their reserves, as in the upgrade from the first release, pays for its whole session itself, which takes over a minute.

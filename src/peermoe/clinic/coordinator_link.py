@@ -74,6 +74,8 @@ class CoordinatorLink:
         self._declared: set[Hashable] = set()
         # The next `Declare` of it needs no spare tokens.
         self._forced_declaration: Declaration | None = None
+        # Of the bucket, since that one was admitted.
+        self._lowest_level = -math.inf
         self._queue: list[ClinicMessage] = []
         self._flush_due_at = math.inf
         self._started_at, self._disconnected_at = self._loop.time(), math.inf
@@ -163,7 +165,9 @@ class CoordinatorLink:
         limiter = self.dialer.limiter
         waiting_count = len(self._optional_messages.keys() - self._declared)
         missing_bytes = waiting_count * _DECLARATION_BYTES - limiter.count_spare_tokens()
-        if missing_bytes > STALL_S * limiter.refill_rate:
+        if missing_bytes <= STALL_S * limiter.refill_rate:
+            self._lowest_level = math.inf
+        else:
             if self._take_delta_turn():
                 self._forced_declaration = declaration
                 return
@@ -189,7 +193,11 @@ class CoordinatorLink:
         self._declared.discard(declaration)
 
     def _take_delta_turn(self) -> bool:
-        return self.dialer.limiter.take_turn("delta", _DECLARATION_BYTES, share=0.6)
+        """A low bucket admits a delta once it has regained the cost of two, so it still recovers."""
+        level = self.dialer.limiter.count_tokens(Priority.CONTROL)
+        is_due = level >= self._lowest_level + 2 * _DECLARATION_BYTES
+        self._lowest_level = level if is_due else min(level, self._lowest_level)
+        return is_due
 
     def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:
         if isinstance(message, Declare):
@@ -203,7 +211,6 @@ class CoordinatorLink:
                 return False
             if not connection.pay_peer(_DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)):
                 return False
-            self._take_delta_turn()
             if len(self._declared) == _MAX_DECLARED_COUNT:
                 self._declared.clear()
             self._declared.add(message.declaration)

@@ -44,6 +44,8 @@ _ANSWER_COST: Final = HEADER.size + _MAX_ANSWER_BYTES + WRITE_BYTES
 # A new certificate yields this share of an allowance, on a logarithmic scale of its age between these values.
 _CERTIFICATE_SHARE: Final = 0.11
 _MIN_CERTIFICATE_AGE_S, _MAX_CERTIFICATE_AGE_S = 2.0, 600.0
+# Of the refill: what each kind of optional work may use without spare tokens.
+_TURN_SHARE: Final = 0.15
 # See `wait_for_tokens`.
 URGENT_RANK: Final = -2
 
@@ -229,13 +231,13 @@ class ByteLimiter:
             self._add_payment(moved_bytes)
         return has_tokens
 
-    def take_turn(self, kind: str, clinic_bytes: int, share: float = 0.15) -> bool:
+    def take_turn(self, kind: str, clinic_bytes: int) -> bool:
         """Return whether optional work, which costs `clinic_bytes` a clinic, may wait for tokens this time.
 
-        Each `kind` thereby gets `share` of the refill. Otherwise other traffic could starve it.
+        Each `kind` thereby gets a share of the refill. Otherwise other traffic could starve it.
         """
         if is_due := self._loop.time() >= self._turn_times.get(kind, -math.inf):
-            self._turn_times[kind] = self._loop.time() + clinic_bytes / (share * self.refill_rate)
+            self._turn_times[kind] = self._loop.time() + clinic_bytes / (_TURN_SHARE * self.refill_rate)
         return is_due
 
     async def wait_for_tokens(self, byte_count: int, rank: int = 0) -> None:
