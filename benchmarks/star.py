@@ -76,7 +76,7 @@ def merge_sums(partial_sums: Sequence[bytes]) -> bytes:
     total = codec.create_sum()
     for partial_sum in partial_sums:
         codec.add_sum(total, partial_sum)
-    return bytes(ENCODINGS["int8"].encode_vector(total.coordinates[0].astype(np.float32)))
+    return bytes(ENCODINGS["int16"].encode_vector(total.coordinates[0].astype(np.float32)))
 
 
 class Download(NamedTuple):

@@ -5,7 +5,7 @@ It replaces the encoding of [low-rank-encoding.md](low-rank-encoding.md) and [pa
 **Problem.** Each author sent factors in its own basis. Masks cannot hide those, roots had to factorise their sum, what a step left out needed a protocol
 of its own, and a package grew from 0.2 to 10 MB over 40 to 150 merges.
 
-**Decision.** A contribution is one integer vector with one scale. A version is a snapshot plus all coordinates since the last fold, as `int8`, and a
+**Decision.** A contribution is one integer vector with one scale. A version is a snapshot plus all coordinates since the last fold, as `int16`, and a
 step carries those coordinates whole. The ledger's blobs are unchanged: a package, a step and a remainder.
 
 ## Options
@@ -20,9 +20,15 @@ step carries those coordinates whole. The ledger's blobs are unchanged: a packag
 | Whether a step applies | The clinic tries the newest one, and takes the chain or the package if the snapshot differs | A snapshot digest in every record and head. Trying wastes at most one step for each catch-up. |
 | An API delta's rounding error | The next merge without an API delta adds it whole | Draining it at 4 bits a merge keeps steps dense for about 26 merges (calculated). |
 
+## A version's precision
+
+**Wrong guess:** that `int8` would do, because it cost no accuracy and the remainder keeps the sum exact. Its error is relative to all merges since the last
+fold. In a fault run with 140 merges in constant directions, a trainer's served coefficient was off by a quarter of one contribution. With `int16` the error stays under 1.2% of one after
+400 merges, for twice the download. A switch to `int16` once it is needed would double a round's bytes in mid-life instead.
+
 ## Folds
 
-A fold moves the coordinates into the snapshot as `int8`, and drops their rounding error, because that error is on a basis that nobody uses again. `int16`
+A fold moves one merge's coordinates into the snapshot as `int8`, and drops their rounding error, because that error is on a basis that nobody uses again. `int16`
 would keep it, but a model that folds at every merge would then download 42 MB a round instead of 21 (calculated for 64 experts).
 
 Folded coordinates are flattened to dense values above 0.3 bytes a weight. Each flattening rounds the whole matrix again, so the loss grows with the square
@@ -47,7 +53,7 @@ One core of a shared AMD EPYC machine, single runs.
 | Whole coordinates in a step: the download after 48 missed merges | the package | one step |
 
 The built-in model with 6 clinics scored 46.5% in round 6, against 47.4% with the previous encoding, in one run of each. Its peers sent 4.0 MB a round instead of 2.3, because
-a small tensor now has 16 bits up and 8 down instead of 4.
+a small tensor had 16 bits up and 8 down instead of 4. It now has 16 both ways.
 
 [performance.md](../docs/performance.md#a-long-lineage) has the cost of a merge after 20 and after 1,000.
 

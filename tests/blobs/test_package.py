@@ -37,7 +37,7 @@ def test_the_newest_step_applies_to_any_earlier_package_and_does_not_grow(is_see
             assert lineage.packages.append_step(0, package, merged.step, merged.digest) == merged.package
         packages.append(merged.package)
         sizes.add((len(merged.step), len(merged.package), len(merged.remainder)))
-    assert len(sizes) == 1 and len(merged.step) < 1.05 * LENGTH + 600
+    assert len(sizes) == 1 and len(merged.step) < 2.05 * LENGTH + 600
     assert read_weights_digest(merged.package) == merged.digest
     assert lineage.packages.materialise_weights(0, merged.package) == merged.weights
     assert (merged.step == merged.package) == is_seeded
@@ -77,16 +77,26 @@ def test_weights_and_remainders_add_up_through_partial_sums(is_seeded, group_siz
 
 
 @pytest.mark.parametrize("is_seeded", [True, False])
-def test_each_version_has_all_contributions_to_eight_bits_however_small_they_are(is_seeded):
+def test_each_version_has_all_contributions_to_sixteen_bits_however_small_they_are(is_seeded):
     lineage = Lineage(CODEC, is_seeded)
     lineage.merge_deltas([create_coordinates(0, 1.0)])
-    first, blob = lineage.weights, CODEC.encode_delta(create_coordinates(1, 0.002))
+    first, blob = lineage.weights, CODEC.encode_delta(create_coordinates(1, 1e-5))
     # Each is below the quantisation step of the first.
     for _ in range(60):
         lineage.merge_blobs([blob])
-        assert lineage.measure_error() < 0.006
+        assert lineage.measure_error() < 3e-5
     assert measure_error(lineage.weights - first, 60 * CODEC.decode_update(blob)) < 0.07
     assert lineage.measure_lost_share() < MAX_LOST_SHARE
+
+
+def test_error_of_each_clinics_coefficient_does_not_approach_a_contribution():
+    lineage, generator, amplitude = Lineage(WIDE_CODEC), np.random.default_rng(0), 2.0**-7
+    rows = amplitude * np.eye(256, 7, dtype=np.float32)
+    blobs = [WIDE_CODEC.encode_delta({"weight": Coordinates(row[:, None].repeat(32, 1))}) for row in rows.T]
+    for _ in range(400):
+        lineage.merge_blobs([blobs[index] for index in generator.choice(len(blobs), 6, replace=False)])
+        # One contribution has the coefficient 1/6.
+        assert np.abs(lineage.weights - lineage.expected).max() / amplitude < 0.002
 
 
 def test_steps_are_small_again_once_a_merge_has_added_the_remainder_of_a_dense_api_delta():
@@ -97,7 +107,7 @@ def test_steps_are_small_again_once_a_merge_has_added_the_remainder_of_a_dense_a
     assert lineage.measure_error() < 0.001
     merged = lineage.merge_deltas([create_coordinates(1)])
     assert keeps_snapshot(merged.step)
-    assert len(merged.step) + len(merged.remainder) < 4 * LENGTH
+    assert len(merged.step) + len(merged.remainder) < 5 * LENGTH
 
 
 @pytest.mark.parametrize("is_seeded", [True, False])

@@ -13,7 +13,7 @@ from peermoe.blobs.coordinates import Contribution
 from tests.blobs.deltas import CODEC, Lineage
 from tests.formats.test_released_lowrank import replay_lineage
 
-MERGE_DIGEST = "71100ba84ff7"
+MERGE_DIGEST = "f3c412bc8c92"
 
 
 def create_values(seed, length):

@@ -69,7 +69,7 @@ def test_stored_steps_give_their_packages_and_the_last_one_is_a_snapshot(is_seed
     for seed in range(2):
         merged = lineage.merge_deltas([create_coordinates(seed, codec=CODEC)])
     assert lineage.packages.append_step(0, released, merged.step, merged.digest) == merged.package
-    assert len(merged.package) - len(released) < len(merged.step) + 100 < 6000
+    assert len(merged.package) - len(released) < len(merged.step) + 100 < 10_000
     assert lineage.measure_lost_share() < MAX_LOST_SHARE
 
 

@@ -237,10 +237,13 @@ class PackageCodec:
             total.add_coordinates(generation, coordinates.decode_vector(length))
             coordinates, generation = NO_BLOCKS, generation + folds
         if is_trained and not folds:
-            coordinates = encode_blocks(COARSE_ENCODING, total.coordinates[generation].astype(np.float32))
+            # With int8, the error would reach a tenth of one merge after 25 merges in one direction.
+            coordinates = encode_blocks(FINE_ENCODING, total.coordinates[generation].astype(np.float32))
             total.add_coordinates(generation, coordinates.decode_vector(length), -1.0)
+        # Their rounding error is dropped, so int8 suffices only for a single merge's coordinates.
+        layer_encoding = FINE_ENCODING if folds and state.coordinates.edges else COARSE_ENCODING
         folded = tuple(
-            (other, encode_blocks(COARSE_ENCODING, total.coordinates.pop(other).astype(np.float32)))
+            (other, encode_blocks(layer_encoding, total.coordinates.pop(other).astype(np.float32)))
             for other in sorted(total.coordinates.keys() - {generation})
         )
         flattened = NO_BLOCKS

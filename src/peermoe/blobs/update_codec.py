@@ -16,6 +16,7 @@ from peermoe.blobs import sections
 from peermoe.blobs.blocks import BlockMask, encode_blocks, view_bytes
 from peermoe.blobs.codec import (
     BLOCK_LENGTH,
+    ENCODINGS,
     FLOAT32,
     HEADER,
     LOW_RANK,
@@ -49,6 +50,8 @@ from peermoe.model.protocol import ModelSpec, Vector
 MAX_ROOT_MEAN_SQUARE: Final = 256.0
 # Late work adds earlier generations to a sum: at most one for each merge by which its base may be behind.
 _MAX_SUMMED_GENERATION_COUNT: Final = 16
+# With a version's 16 bits, its coordinates then have the precision of float32.
+_RESIDUAL_ENCODING: Final = ENCODINGS["int8"]
 
 
 @dataclass
@@ -292,7 +295,7 @@ class UpdateCodec:
         for generation, values in encoded.coordinates.items():
             total.add_coordinates(generation, np.frombuffer(values, "<f8"), coefficient)
         for generation, values in encoded.rounded_coordinates.items():
-            rounded = encoding.decode_blob(values, HEADER.unpack_from(values)[3])
+            rounded = _RESIDUAL_ENCODING.decode_blob(values, HEADER.unpack_from(values)[3])
             total.add_coordinates(generation, rounded, coefficient)
 
     @use_default_float_environment()
@@ -306,7 +309,7 @@ class UpdateCodec:
             FLOAT32.encode_vector(total.exact, MAX_SUM_MAGNITUDE),
             {generation: view_bytes(values) for generation, values in items if not is_rounded},
             {
-                generation: encoding.encode_vector(values.astype(np.float32), MAX_SUM_MAGNITUDE)
+                generation: _RESIDUAL_ENCODING.encode_vector(values.astype(np.float32), MAX_SUM_MAGNITUDE)
                 for generation, values in items
                 if is_rounded
             },

@@ -41,4 +41,4 @@ def test_a_round_fits_the_link_of_a_rural_clinic(label_count):
     spec = registry.create_spec("transformer", [f"label {index}" for index in range(label_count)])
     lengths = [UpdateCodec(spec, "lowrank").get_layout(expert).length for expert in range(spec.expert_count)]
     assert sum(get_blob_size(Shape(length, 0)) for length in lengths[: spec.experts_per_round]) <= 1_500_000
-    assert 1.05 * sum(lengths) <= 6_000_000
+    assert 2.04 * sum(lengths) <= 6_000_000
