@@ -172,4 +172,6 @@ def test_migration_survives_a_crash_an_absent_holder_and_a_rollback(extract_comm
         drain_network(cluster)
         merges = [r for r in cluster.read_ledger("version_committed", after=sequence) if r["contributions"]]
         assert {record["expert"] for record in merges} == set(EXPERTS)
+        saves = cluster.read_ledger("contribution_saved", after=sequence)
+        assert saves and all(record["masking"] for record in saves)
         assert max(record["step_size"] + record["remainder_size"] for record in merges) < 100_000
