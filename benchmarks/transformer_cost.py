@@ -10,7 +10,11 @@ from pathlib import Path
 from benchmarks.quality.federated import create_network
 from benchmarks.real_notes import read_dataset
 from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.masking.contribution import get_blob_size
+from peermoe.model.deltas import find_bases
+from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.registry import create_spec, load_model
 from peermoe.simulation import exact
 from peermoe.simulation.network import Settings
@@ -30,13 +34,22 @@ def measure_cpu_seconds(function: Callable[[int], object]) -> list[float]:
     return [round(statistics.median(durations), 4), round(max(durations), 4)]
 
 
+def factor_expert(network, expert: int, tensors: dict) -> dict:
+    """Return the expert as a clinic reads it. The simulator's matrices are dense."""
+    factored = dict(tensors)
+    for name, basis in find_bases(network.model.spec, expert, tensors).items():
+        factors = Factors(basis.project_matrix(tensors[name]), basis.build_matrix())
+        factored[name] = FactoredMatrix(basis.shape, None, 1, lambda factors=factors: factors)
+    return factored
+
+
 def measure_clinic(network, clinic, labels, uses_bfloat16: bool) -> dict:
     spec = create_spec("transformer", labels, options={"bfloat16": uses_bfloat16})
-    trainer, shared, experts = (
-        load_model(spec).create_trainer(clinic.name),
-        network.shared,
-        network.export_experts(),
-    )
+    trainer, shared = load_model(spec).create_trainer(clinic.name), network.shared
+    experts = {
+        expert: factor_expert(network, expert, tensors)
+        for expert, tensors in network.export_experts().items()
+    }
     trainer.set_notes(clinic.train_texts, clinic.train_labels.tolist())
 
     def train_experts(round_number: int, selection: slice) -> list:
@@ -59,8 +72,7 @@ def measure_clinic(network, clinic, labels, uses_bfloat16: bool) -> dict:
     updates, codec = train_experts(_WARMUP_ROUND_COUNT + 1, slice(None)), UpdateCodec(spec, DEFAULT_ENCODING)
     return result | {
         "note_counts": [update.example_count for update in updates],
-        "encoded_bytes": [len(codec.encode_delta(update.delta)) for update in updates],
-        "coordinate_bytes": [exact.count_bytes(update.delta) for update in updates],
+        "masked_bytes": [get_blob_size(get_masked_shape(codec, update.expert)) for update in updates],
     }
 
 

@@ -63,11 +63,15 @@ Momentum in the merge would apply a contribution again, and be state that holder
 weights plus 0.8 times that step, and sends the result, halved because the merge doubles it. That costs no bytes. An author that has missed a round,
 restarted or seen a rollback sends none. The price is that an API contribution to the general expert, or a faulty one, is continued like any other.
 
+**That price was wrong to pay:** one contribution was applied about five times. Momentum is linear, so each author now keeps a velocity of its own steps, and sends Nesterov's step
+from that. With constant weights, their sum is the row "momentum 0.8 in the merge", and no author continues another's work. The two were not compared in the product.
+
 ## Rounding
 
 Stochastic rounding, with a range of 8 times each tensor's root mean square. With 4 bits for contributions and 8 for the merged step, the run with the
 authors' momentum scored 57.6 instead of 57.8, with a loss of 1.208 for both; on the test notes, 56.2 and 1.240 for both. 16 bits were therefore not run.
-A step size that is public and fixed, which masks need, was not tested, and neither was rounding of the term weights.
+The shipped encoding has one unit for a whole contribution. With it, the general expert scored 56.1 on the test notes at a loss of 1.218. Exact merges had scored 56.1 and 1.231, before the
+personal fit was retuned, which gained 0.4 and 0.013 on validation. So the loss shows no cost, and the accuracy at most one within the noise. No run changed the encoding alone.
 
 ## Bytes
 

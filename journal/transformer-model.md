@@ -4,7 +4,7 @@
 prototype fine-tuned MiniLM's top three layers and reached 56.2, but lost a point with independent experts.
 
 [The basis](public-basis.md) has the data and the tuning script. Figures are validation accuracy and loss from one run, unless they name the test notes.
-docs/quality.md has the final ones. The tests were written by a model.
+The product has since changed as [transformer-blend.md](transformer-blend.md) and [transformer-cohorts.md](transformer-cohorts.md) describe. docs/quality.md has the final figures. The tests were written by a model.
 
 ## What each part gains
 
@@ -51,16 +51,12 @@ Without a conflict, the hospitals' biases cause splits that gain nothing. Removi
 On generated triage notes with conflicting practices (24 clinics, 4,472 notes), the model scored 55.9, or 55.6 without routed experts, and the built-in model 60.8. The cause was not
 examined. Unlike the built-in model, it has no ordered label basis in training, no adaptive priors and no term weights in its routed experts. BANKING77 scored 94.5.
 
-**Next.** Split the general expert, which gained 1.7 points with the true cohorts in the preliminary study. That needs a signature that does not vanish after the split, held-out notes
-that it does not train on, and a score that includes the personal bias.
-
 ## Cost
 
 PyTorch's fused attention took 0.8 s for 128 notes in bfloat16, and the plain one 0.46 s. Each batch has a new shape, so oneDNN's cache of 1,024 kernels took over 500 MB and
 saved no time; it now has 64. **Wrong guess:** that a larger cache would be faster. With 8,192 entries a simulator grew by 4 GB in two rounds, at the same speed.
 
-The personal fit is now the largest cost of the model in a round, since its 256 notes pass the upper layers in a small batch for each routed expert. One batch through the general expert alone
-should take a third of that; its cost in accuracy was not measured.
+The personal fit passed the upper layers in a small batch for each routed expert. Each note now selects its expert's factors inside one batch, which gives the same logits.
 
 ## Design
 

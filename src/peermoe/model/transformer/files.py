@@ -102,7 +102,10 @@ def _find_cached_files(name: str, revision: str, digest: str) -> EncoderFiles | 
 
 def _download_files(name: str, revision: str) -> EncoderFiles | None:
     from huggingface_hub import snapshot_download
+    from huggingface_hub.utils.tqdm import disable_progress_bars
 
+    # It would draw one even if all files are cached.
+    disable_progress_bars()
     for weight_patterns in _WEIGHT_PATTERNS:
         patterns = [_CONFIG_FILE, *_TOKENIZER_PATTERNS, *weight_patterns]
         try:

@@ -1,0 +1,41 @@
+# The transformer's cohort expert, and its last tenths
+
+**Problem.** When half the hospitals swap `fracture` and `sprain`, cohorts of routed experts gained 0.35 points, against a target of 1.5. The swap spans 13 topics, each with few notes.
+
+Figures are from 14,895 validation notes of the training year, without abstentions. They come from fits on the stored logits and features of one trained general expert, so all rows of a
+table share its noise. [docs/quality.md](../docs/quality.md#real-notes) has the product's.
+
+## Options
+
+Splitting the general expert would halve every label's notes. A label matrix for each cohort, through which the general expert trains, starts at a saddle point, where memorised notes
+agree with both cohorts. Neither was built. One linear head on the features, which every note reads and the matcher splits, has neither problem.
+
+| Under the swap | Accuracy |
+|---|---|
+| One model with personal heads | 55.4 |
+| A cohort head that is never split | 55.7 |
+| The true cohorts: a pooled fit; 30 rounds of proximal steps | 57.1; 57.0 |
+| The matcher's cohorts as they were: three groups | 56.6 |
+| Group scores of rare topics also for 16 dimensions | 56.8 |
+| The same, with 40%; 70%; all of each clinic's bias removed from its residuals | 56.6; 56.7; 55.7 |
+| Without the swap | 57.3 |
+
+Removing part of the bias gained no accuracy, but gave two groups instead of three, with 68 to 70 of 75 hospitals in the right one, and no split without the swap. Removing all of it hid the groups, so half is removed.
+Signatures from the whole model's logits, and 16 principal components instead of 8, gained nothing. What remains is the misplaced hospitals. **Next:** let each clinic score every cohort's head on its own notes, and move to the best.
+
+## Without a conflict
+
+| Each added to the rows above it | Accuracy | Loss |
+|---|---|---|
+| Before | 57.34 | 1.205 |
+| A personal fit on 512 notes instead of 256 (1,024 gained no more) | 57.56 | 1.200 |
+| Equal shares of the encoder and the term model | 57.52 | 1.196 |
+| Stronger personal priors, and more iterations | 57.64 | 1.195 |
+| Without the per-topic fit's offsets (the product drops only the one for all notes) | 57.72 | 1.193 |
+| Not shipped: a prior covariance of the labels, fitted across hospitals | 57.83 | 1.191 |
+| Not shipped: personal term weights | 57.70 | 1.188 |
+
+**Wrong guess:** that these 0.4 points would reach the test notes. Their loss fell by the same 0.013, but their accuracy stayed at 56.1 to 56.2.
+
+Abstentions cost 0.3 points. Nearly half of the built-in model's, on these notes, were ordinary long notes that counted as unfamiliar, so the transformer's table of term frequencies
+is four times as long; its abstentions did not fall in total, since those on uncertain negations were added. Most of the rest are misspelt words that may hide a finding.
