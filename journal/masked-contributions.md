@@ -35,6 +35,17 @@ could be clipped to the batch's median or discounted for staleness.
 The masks therefore have 32 bits, and the author uploads the top 24. The dropped byte is an error of up to half a step that only all three seeds determine. It makes the sum's remainders uniform,
 costs no further stream, and saves a quarter of the bytes. The sum of what was saved is still exact, so roots agree. In exchange, zeros do not stay zero, and two runs of one cluster differ in the last bits.
 
+The first limit on a dominant clinic was 16 times the third largest multiplier. A reviewer (a model) found that ordinary data reaches it. The coordinator now also limits the weighted norms.
+Real clusters, built-in model, `skew`, 16 clinics, seeds 1 to 3:
+
+| Limit on the norms | Accuracy in round 30 | Cosine of a sum and its largest term: 90th percentile; maximum |
+|---|---|---|
+| None | 62.3, 72.1, 69.5 | 0.90 to 0.94; 0.985 |
+| **3** | 62.4, 71.5, 68.6 | 0.83 to 0.87; 0.904 |
+| 2 | 62.6, 71.1, 68.5 | 0.75 to 0.79; 0.816 |
+
+The learning simulator does not apply this limit, so it is that much optimistic for small networks.
+
 ## Width
 
 `python -m benchmarks.masked_contributions`: 110,000 heavy-tailed values and log-normal weights. A width is divided between the values' peak and the sum of the multipliers.

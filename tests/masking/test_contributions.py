@@ -221,4 +221,11 @@ def test_a_concealing_batch_has_three_clinics_of_comparable_weight():
     assert not is_batch_concealing("abcd", [1, 1, 0, 0])
     assert not is_batch_concealing("abcd", [1, 1, 1, -1])
     assert not is_batch_concealing("abc", [MAX_MULTIPLIER_SUM // 3 + 1] * 3)
-    assert limit_coefficients("aabc", [0.5, 0.5, 0.25, 0.5], [64, 64, 8, 2]) == [0.125, 0.125, 0.25, 0.5]
+
+
+def test_a_dominant_clinic_is_limited_by_its_weighted_norm_and_by_its_multipliers():
+    coefficients, small_units = [0.5, 0.5, 0.25, 0.5], [2.0**-12] * 4
+    assert limit_coefficients("aabc", coefficients, small_units, [6, 6, 8, 2]) == [0.25, 0.25, 0.25, 0.5]
+    units = [2.0**-12 * factor for factor in (64, 64, 8, 2)]
+    assert limit_coefficients("aabc", coefficients, units, [16] * 4) == [0.125, 0.125, 0.25, 0.5]
+    assert min(limit_coefficients("aabc", coefficients, small_units, [1, 1, 1, 0])) > 0.05

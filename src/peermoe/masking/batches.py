@@ -21,8 +21,12 @@ from peermoe.masking.shares import ALL_SEEDS
 from peermoe.model.aggregation import MIN_TERM_COUNT
 
 MAX_BATCH_SIZE: Final = 256
-# Of the largest clinic's multipliers to the third largest's. A larger term would be readable in the sum.
-MAX_CLINIC_RATIO: Final = 16
+# Of the largest clinic's weighted norm to the third largest's. The sum would resemble a larger term.
+MAX_NORM_RATIO: Final = 3
+# Likewise of their multipliers, which holders can check. A unit is not proportional to its term's norm.
+MAX_MULTIPLIER_RATIO: Final = 16
+# In steps. An honest term has at least twice that norm, and the norm check cannot verify a smaller one.
+_MIN_NORM: Final = 512
 
 _PAD_CONTEXT: Final = b"peermoe batch pad 1"
 _NORM_SHIFT: Final = 12
@@ -52,13 +56,21 @@ def read_opened_sum(data: bytes | memoryview, shape: Shape) -> OpenedSum:
 
 
 def limit_coefficients(
-    clinics: Sequence[str], coefficients: Sequence[float], units: Sequence[float]
+    clinics: Sequence[str], coefficients: Sequence[float], units: Sequence[float], norms: Sequence[float]
 ) -> list[float]:
     """Lower the coefficients of dominant clinics. `clinics` has at least three distinct names."""
+    norms = [max(norm, _MIN_NORM * unit) for norm, unit in zip(norms, units, strict=True)]
+    limited = _limit_terms(clinics, coefficients, norms, MAX_NORM_RATIO)
+    return _limit_terms(clinics, limited, units, MAX_MULTIPLIER_RATIO)
+
+
+def _limit_terms(
+    clinics: Sequence[str], coefficients: Sequence[float], scales: Sequence[float], max_ratio: float
+) -> list[float]:
     totals: dict[str, float] = dict.fromkeys(clinics, 0.0)
-    for clinic, coefficient, unit in zip(clinics, coefficients, units, strict=True):
-        totals[clinic] += coefficient * unit
-    limit = MAX_CLINIC_RATIO * sorted(totals.values())[-MIN_TERM_COUNT]
+    for clinic, coefficient, scale in zip(clinics, coefficients, scales, strict=True):
+        totals[clinic] += coefficient * scale
+    limit = max_ratio * sorted(totals.values())[-MIN_TERM_COUNT]
     return [
         coefficient * min(1.0, limit / totals[clinic])
         for clinic, coefficient in zip(clinics, coefficients, strict=True)
@@ -76,7 +88,7 @@ def is_batch_concealing(clinics: Sequence[str], multipliers: Sequence[int]) -> b
         and min(multipliers) >= 0
         and sum(ordered) <= MAX_MULTIPLIER_SUM
         # The factor of 2 covers the rounding of coefficients to multipliers.
-        and ordered[-1] <= 2 * MAX_CLINIC_RATIO * ordered[-MIN_TERM_COUNT]
+        and ordered[-1] <= 2 * MAX_MULTIPLIER_RATIO * ordered[-MIN_TERM_COUNT]
     )
 
 

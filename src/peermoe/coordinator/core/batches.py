@@ -107,7 +107,7 @@ def retire_lost_contribution(context: Context, lost: Pending) -> None:
 def _seal_batch(context: Context, group: Sequence[Pending], terms: Mapping[str, Term]) -> None:
     coefficients = [terms[item.record.contribution_id].coefficient for item in group]
     clinics, units = [item.record.clinic for item in group], [item.masking.unit for item in group]
-    limited = limit_coefficients(clinics, coefficients, units)
+    limited = limit_coefficients(clinics, coefficients, units, [item.record.norm for item in group])
     multipliers, unit = choose_multipliers(limited, units, MAX_MULTIPLIER_SUM)
     # No coefficient may exceed 1, so a term below the sum's unit is rounded to nothing, unless it is needed.
     for sum_unit in (unit, min(unit, *units)):
