@@ -24,7 +24,7 @@ step carries those coordinates whole. The ledger's blobs are unchanged: a packag
 
 **Wrong guess:** that `int8` would do, because it cost no accuracy and the remainder keeps the sum exact. Its error is relative to all merges since the last
 fold. In a fault run with 140 merges in constant directions, a trainer's served coefficient was off by a quarter of one contribution. With `int16` the error stays under 1.2% of one after
-400 merges, for twice the download. A switch to `int16` once it is needed would double a round's bytes in mid-life instead.
+400 merges, for twice the download, and the same fault run found no such error. A switch to `int16` once it is needed would double a round's bytes in mid-life instead.
 
 ## Folds
 
