@@ -44,8 +44,6 @@ Real clusters, built-in model, `skew`, 16 clinics, seeds 1 to 3:
 | **3** | 62.4, 71.5, 68.6 | 0.83 to 0.87; 0.904 |
 | 2 | 62.6, 71.1, 68.5 | 0.75 to 0.79; 0.816 |
 
-The learning simulator does not apply this limit, so it is that much optimistic for small networks.
-
 ## Width
 
 `python -m benchmarks.masked_contributions`: 110,000 heavy-tailed values and log-normal weights. A width is divided between the values' peak and the sum of the multipliers.

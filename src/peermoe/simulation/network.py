@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer
+from peermoe.blobs.coordinates import MAX_INTEGER_NORM, MIN_UNIT
 from peermoe.blobs.merge import compute_version
 from peermoe.blobs.merge_rule import (
     NO_HISTORY,
@@ -27,6 +28,7 @@ from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.columns import Note
 from peermoe.ledger.seals import get_min_author_count
+from peermoe.masking.batches import limit_coefficients
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import (
     Cohorts,
@@ -323,10 +325,16 @@ class SimulatedNetwork:
         context = NormContext(
             parent.norm_history, network_history, codec.layout.element_count, True, len(self.trainers)
         )
-        terms: list[tuple[Any, float]] = []
+        values = []
         for entry, coefficient in zip(entries, self.settings.merge_rule(inputs, context), strict=True):
-            terms.append((entry.blob, coefficient.value))
+            values.append(coefficient.value)
             self.clip_counts[entry.clinic] += coefficient.clip_factor < 1
+        if self._is_masked:
+            # All contributions form one batch, and each has the smallest unit that holds its norm.
+            norms = [item.norm for item in inputs]
+            units = [max(norm / MAX_INTEGER_NORM, MIN_UNIT) for norm in norms]
+            values = limit_coefficients([item.clinic for item in inputs], values, units, norms)
+        terms: list[tuple[Any, float]] = [(e.blob, value) for e, value in zip(entries, values, strict=True)]
         history = advance_history(inputs, context)
         if self._is_exact:
             file = exact.add_deltas(codec.layout, parent.package, terms, bases)
