@@ -148,13 +148,13 @@ def crash_coordinator_between_plan_and_commit(network):
 
 
 @register_schedule(is_flat=True, inbound_count=18, row_count=768)
-def fail_roots_of_sparse_merges(network):
-    """Sparse contributions, partial sums and steps mix with dense API contributions, and count once."""
+def fail_roots_of_flat_merges(network):
+    """A vector that is its own coordinates mixes with API contributions, and each counts once."""
     fail_roots_of_batched_merges(network)
     wipe_in_turn(network, network.get_head(1)["holders"])
     step_sizes = [record["step_size"] for record in network.list_records("version_committed", expert=1)]
-    # A dense step has over half a byte for each element.
-    assert statistics.median(step_sizes) < network.expert_shape[0] / 2, step_sizes
+    # The coordinates have 2.03 bytes for each element. A dense API part would add over half a byte.
+    assert statistics.median(step_sizes) < 2.1 * network.expert_shape[0], step_sizes
 
 
 @register_schedule()

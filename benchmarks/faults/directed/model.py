@@ -92,7 +92,7 @@ class GroupedModel(synthetic.SyntheticModel):
 
 
 def create_model(labels, expert_shape=None):
-    """256 rows make the smallest matrix that `lowrank` sends as factors. It sends such a vector sparsely."""
+    """A matrix is trained on a basis. A vector is its own coordinates."""
     shape = expert_shape or _read_script()["expert_shape"]
     options = {
         "expert_count": EXPERT_COUNT,
