@@ -209,7 +209,9 @@ class CoordinatorLink:
             is_repeat = message.declaration in self._declared and not message.needs_record
             if is_repeat and self.dialer.limiter.count_tokens(Priority.REFILL) <= 0:
                 return False
-            if not connection.pay_peer(_DECLARATION_BYTES // (3 if len(self._optional_messages) > 1 else 1)):
+            # A backlog shares its commits, and a repeat has paid for its commit already.
+            is_cheap = is_repeat or len(self._optional_messages) > 1
+            if not connection.pay_peer(_DECLARATION_BYTES // (3 if is_cheap else 1)):
                 return False
             if len(self._declared) == _MAX_DECLARED_COUNT:
                 self._declared.clear()
