@@ -187,9 +187,17 @@ class Oracle:
             case control.Refusal() if message.code != "catching_up" and not message.sequence:
                 self.counts[message.code] += 1
                 key = (message.declaration.get_pin(clinic), message.declaration.base_digest)
-                self._refused[key] = message.code
-                self._resubmitted.discard(key)
+                # Training again with the restored shared parts can give the same digest.
+                if not self._is_shared_version_withdrawn(message.declaration.shared_version):
+                    self._refused[key] = message.code
+                    self._resubmitted.discard(key)
                 assert key not in self._saved, f"a saved contribution of {clinic} got {message}"
+
+    def _is_shared_version_withdrawn(self, version):
+        return version is not None and any(
+            isinstance(record, records.VersionRolledBack) and record.version > version
+            for record in self.chains[SHARED]
+        )
 
     def record_submission(self, clinic, declaration):
         key = (declaration.get_pin(clinic), declaration.base_digest)
