@@ -90,7 +90,8 @@ class OperatorCommands:
             self._oracle.check_round_restored(number, item["sequence"])
 
     async def roll_back_to_release(self):
-        await self._roll_back({"release": await self._choose_release()})
+        self._oracle.requested_restorations.add(name := await self._choose_release())
+        await self._roll_back({"release": name})
 
     async def revoke_clinics(self):
         """Often both holders of a version at once. As `peermoe revoke`, it repeats a request that waits."""

@@ -35,7 +35,7 @@ class OperatorOracle(Oracle):
         # Called with each record, before it changes this model.
         self.on_record = lambda _: None
         # The releases whose deletion the operator has requested.
-        self.requested_deletions = set()
+        self.requested_deletions, self.requested_restorations = set(), set()
         self._rounds, self._get_time = rounds, get_time
         # The shared parts' last rollback, and when a rollback was committed if no round has opened since.
         self._min_shared_version, self._rolled_back_at = 0, math.inf
@@ -95,10 +95,9 @@ class OperatorOracle(Oracle):
                 promoted = {items[-1].release for items in self.promotions.values() if items}
                 assert record.name not in promoted, f"the promoted release {record.name} is deleted"
                 del self._releases[record.name]
-                is_due = (
-                    record.name in self.requested_deletions
-                    or self._count_checkpoints() >= self._min_checkpoint_count
-                )
+                # A waiting rollback defers the expiry, so the last round may have counted this checkpoint.
+                min_count = self._min_checkpoint_count - (record.name in self.requested_restorations)
+                is_due = record.name in self.requested_deletions or self._count_checkpoints() >= min_count
                 assert is_due, f"the checkpoint {record.name} expires early"
             case records.ClinicsMoved() if not self.revoked.issuperset(record.clinics):
                 assert self._get_time() <= self._rolled_back_at, f"{record} was proposed before a rollback"
