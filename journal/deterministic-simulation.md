@@ -66,6 +66,22 @@ had said that such a contribution is never saved, which holds only for the refus
 would take a ledger record per refusal, or a rule that rejects every base from before a move, including those of uploads in
 flight during a split. Neither was built. `peermoe check` still reports every such save as `refused_but_saved`.
 
+## Results with masks
+
+Measured on 02dfcf2e, with `--first-seed` as below. A system seed runs once for each variant.
+
+| Kind | First seed | Seeds | Sealed batches | Saves | Failed seeds |
+|---|---|---|---|---|---|
+| System, three masked variants | 710000 | 150 | 4,291 | 19,451 | 710131 |
+| System, all seven variants | 720000 | 70 | 1,914 | 24,391 | 720009 |
+| Operator | 730000 | 156 | 668 | 13,807 | 730086 |
+| Domains | 740000 | 128 | 2,184 | 27,288 | none |
+
+- **710131 is open**, and in [the known issues](../docs/known-issues.md). The count of under-replicated blobs was 0 just after the power loss of an author that is no holder.
+  Asking every author too would cost 360 bytes a clinic for each status read during a round, which was not tried.
+- **720009 was the oracle's error.** A delta from withdrawn shared parts was refused. Training with the restored ones gave the same digest, and that was saved.
+- **730086 was the oracle's error.** A waiting rollback deferred a checkpoint's expiry by one round, and the oracle took the higher number as the new minimum.
+
 ## Results of release 0.1.0
 
 Measured on release 0.1.0, which had one variant, with `--ledger 10000 --system 300 --jobs 3`, on a 32-vCPU AMD EPYC VM that ran other jobs too.
