@@ -259,11 +259,14 @@ MUTATIONS = {
         "system",
         "peermoe.clinic.merge_root.compute_version",
         lambda original, *arguments: original(*arguments[:4], [], *arguments[5:]),
+        # Under `lowrank`, only an API delta leaves a remainder above float32's rounding.
+        ("submit_contribution",),
     ),
     "remainder-added-twice": Mutation(
         "system",
         "peermoe.clinic.merge_root.compute_version",
         lambda original, *arguments: original(*arguments[:4], 2 * arguments[4], *arguments[5:]),
+        ("submit_contribution",),
         variant="lowrank",
     ),
     "rollback-forgets-remainders": Mutation(
