@@ -90,6 +90,15 @@ async def test_grant_pays_for_a_download_at_once_and_expires_at_the_close(tmp_pa
         assert sum(levels) <= 0.15 * ALLOWANCE_BYTES
 
 
+async def test_download_may_use_the_whole_grant(tmp_path):
+    async with open_link(tmp_path) as (clinic, coordinator, _):
+        clinic.limiter.set_period(1e9)
+        coordinator.limiter.open_round()
+        byte_count = int(0.94 * coordinator.limiter.grant_bytes)
+        async with asyncio.timeout(30):
+            assert len(await coordinator.connection.start_call(byte_count)) == byte_count
+
+
 async def test_node_without_tokens_answers_probes(tmp_path):
     async with open_link(tmp_path) as (clinic, coordinator, _):
         clinic.limiter.set_period(1e9)

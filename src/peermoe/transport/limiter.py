@@ -30,7 +30,7 @@ _ETHERNET_SEGMENT_BYTES: Final = 1448
 # A bucket keeps this share of its capacity for reconnections and control frames. A clinic's keeps at most the
 # first value, and a coordinator's the second for each clinic.
 _RESERVE_SHARE, _MAX_RESERVE_BYTES, _MAX_COORDINATOR_RESERVE_BYTES = 0.6, 44 << 10, 8 << 10
-# Bulk data leaves this share of a round's grant to the control frames.
+# A ledger backlog leaves this share of a round's grant to the control frames. The shared parts may need it.
 _ROUND_CONTROL_SHARE: Final = 0.1
 # A longer queue of frames, such as a ledger backlog, has the priority of bulk data.
 _MAX_CONTROL_BYTES: Final = 64 << 10
@@ -194,8 +194,7 @@ class ByteLimiter:
         if priority == Priority.CONTROL:
             return self._level + self._round_level
         if priority == Priority.BULK:
-            round_bytes = max(self._round_level - _ROUND_CONTROL_SHARE * self._round_capacity, 0)
-            return round_bytes + max(self._level - self._reserve / 2, min(self._level, 0))
+            return self._round_level + max(self._level - self._reserve / 2, min(self._level, 0))
         return self._level - self._reserve
 
     def covers_reconnections(self, count: float, epoch_grant_count: int) -> bool:
@@ -221,7 +220,7 @@ class ByteLimiter:
     def count_spare_tokens(self) -> float:
         """Return what optional work may spend now. It never uses a round's grant."""
         self._refill_tokens()
-        return self._level - self._reserve / 2
+        return self._level - 0.6 * self._reserve
 
     def take_spare_tokens(self, byte_count: int) -> bool:
         """Return whether optional work of about `byte_count` may start. It then replaces what it will use
@@ -379,7 +378,7 @@ class ByteLimiter:
     def _resume_senders(self, priority: Priority, used_bytes: float) -> float:
         """Return `used_bytes`, plus what the resumed senders are about to spend."""
         for account in [account for account in self._blocked if account.priority == priority]:
-            available_bytes, byte_count = self.count_tokens(priority) - used_bytes, account.estimate_cost()
+            available_bytes, byte_count = account.count_tokens(priority) - used_bytes, account.estimate_cost()
             if available_bytes >= min(byte_count, account.cost_factor * _MIN_CHUNK_BYTES):
                 del self._blocked[account]
                 account.sender.resume_writing()
@@ -532,6 +531,11 @@ class Account:
         self._limiter.charge_bytes(ADVANCE_BYTES)
         self.send_tokens(Priority.PAYMENT, ADVANCE_BYTES)
 
+    def count_tokens(self, priority: Priority) -> float:
+        limiter, is_backlog = self._limiter, self._queued_bytes > _MAX_CONTROL_BYTES
+        control_bytes = min(limiter._round_level, _ROUND_CONTROL_SHARE * limiter._round_capacity)
+        return limiter.count_tokens(priority) - is_backlog * control_bytes
+
     def estimate_cost(self) -> int:
         """Return the tokens with which all that waits can be written, whatever the rounding."""
         return self._estimate_bytes((self._queued_bytes or self.sender.count_bulk_bytes()) + HEADER.size)
@@ -577,5 +581,5 @@ class Account:
         return self.cost_factor * (byte_count + WRITE_BYTES + int(header_bytes))
 
     def _count_writable_bytes(self, priority: Priority) -> int:
-        byte_count = self._limiter.count_tokens(priority) / self.cost_factor - WRITE_BYTES
+        byte_count = self.count_tokens(priority) / self.cost_factor - WRITE_BYTES
         return int(byte_count / (1 + 78 / self._segment_bytes + 22 / 16384))
