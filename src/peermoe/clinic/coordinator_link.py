@@ -163,7 +163,7 @@ class CoordinatorLink:
         """Call for each request of an API delta. Raises RefusalError if it would wait long for tokens."""
         self._declared.discard(declaration)
         limiter = self.dialer.limiter
-        waiting_count = len(self._optional_messages.keys() - self._declared)
+        waiting_count = len(self._optional_messages.keys() - self._declared - {declaration})
         missing_bytes = waiting_count * _DECLARATION_BYTES - limiter.count_spare_tokens()
         if missing_bytes <= STALL_S * limiter.refill_rate:
             self._lowest_level = math.inf
