@@ -39,3 +39,13 @@ Signatures from the whole model's logits, and 16 principal components instead of
 
 Abstentions cost 0.3 points. Nearly half of the built-in model's, on these notes, were ordinary long notes that counted as unfamiliar, so the transformer's table of term frequencies
 is four times as long; its abstentions did not fall in total, since those on uncertain negations were added. Most of the rest are misspelt words that may hide a finding.
+
+## On real clusters
+
+75 clinics on 32 cores, with masks, 40 rounds and the test notes, one run each. Under the swap, the product scored 55.15, and 54.43 with only its general expert. That gain of 0.7 is twice the earlier one, and half of what
+the stored logits promised. The cohorts of that run were not recorded. Likely causes, none tested: signatures from an early term model, splits undone by the held-out check, and the routed experts' noise,
+which together with the cohort expert raised the loss by 0.01 without a conflict.
+
+Rounds 5 and 6 took 44 s in three runs before the integer coordinates and the shared batches (854e0eb). Later rounds now take 16 to 19 s. With only the general expert they took 12 s before, and 12.8 s with masks and twice the personal notes.
+
+The dispositions scored an AUROC of 84.9 as a [blend](transformer-blend.md), against 85.5 for the general expert alone in an earlier simulation. **Next:** run two labels without the built-in model.
