@@ -48,3 +48,6 @@ In a restart loop a clinic opens the TCP connection, and starts its handshake on
 With empty buckets and no grant left, a reconnection still takes up to 5 minutes. Witnesses that lag by 40% of an allowance each still delay a takeover that needs them;
 the release before the limiter exceeded the allowance in that case. A clinic that restarts while the others are
 still below half of their reserves, as in the upgrade from the first release, pays for its whole session itself, which takes over a minute.
+
+Two directed schedules that wipe every disk and then roll back each missed a 60 s timeout once with 256 kB experts, because the history and the deltas share what the repairs leave. Their
+hourly variants have 2 MB experts again, like that of `kill_every_node`, which took 16 to 61 s. At an MTU of 1,500, three clinics with a standby lost the shared step of their first or second round in both of two runs.

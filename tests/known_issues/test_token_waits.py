@@ -5,6 +5,7 @@ import pytest
 from tests.deterministic import test_allowance_liveness as liveness
 from tests.deterministic import test_ledger_backlog as backlog
 from tests.deterministic.failover import find_active
+from tests.deterministic.test_history_download import open_network_with_stale_deltas
 from tests.deterministic.test_promotion_bytes import list_served_releases, promote_release
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
@@ -23,6 +24,11 @@ def test_each_of_eight_restarts_of_the_only_coordinator_takes_under_a_minute():
             liveness.restart_node(network, network.coordinators[0])
             with expect_known_bug():
                 liveness.wait_for_clinics(network, MAX_WAIT_S)
+
+
+def test_stale_delta_gets_its_answer_within_a_minute_after_a_flood_and_a_disk_loss():
+    with open_network_with_stale_deltas(follows_flood=True) as (_, _, clinic), expect_known_bug():
+        assert not clinic.service.author.core.submissions
 
 
 def test_promotion_takes_effect_within_a_minute_with_empty_buckets():
