@@ -1,0 +1,126 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and
+[the manual](../README.md#documentation) describes today's. [bugs/](bugs) has one entry for each cause of bugs. The testers were models.
+
+- [The 2.5-second round](short-round.md)
+- [Abstention](abstention.md)
+- [Adding witnesses to a running ledger](witness-addition.md)
+- [An empty witness does not vote](empty-witnesses.md)
+- [An expert is trained only where a batch will follow](few-authors.md)
+- [The approval gate and the upgrade order](approval-gate.md)
+- [Attribution from the masked sum](sum-attribution.md)
+- [Auditing a network that keeps running](audit.md)
+- [Automatic failover](failover.md)
+- [Background moves, the round's close and the trainer's CPU priority](background-moves.md)
+- [The benchmark workload](synthetic-workload.md)
+- [Bounding one clinic's influence](faulty-clinic.md)
+- [The built-in model and its optimiser](builtin-model.md)
+- [The byte meter against an outside count](byte-meter.md)
+- [Check of the test changes in 0.2.1](test-changes-in-0.2.1.md)
+- [Checking trainers' contributions from outside](traced-trainers.md)
+- [A clinic that restarted on a full disk refused its intact approved model](renumbered-adoption-full-disk.md)
+- [Clocks, proxies, telemetry and old dependencies](host-environment.md)
+- [The closed vocabulary and text normalisation](closed-vocabulary.md)
+- [Cohorts merge deltas once, on peers](peer-merge.md)
+- [Comparing a release before its promotion, and attributing actions](release-gate.md)
+- [Comparisons on the same links](comparisons.md)
+- [Contradictions between the pages, and narrowed promises](contradictions.md)
+- [Coordinator CPU and clinic CPU](control-plane.md)
+- [The coordinator's byte allowance](byte-allowance.md)
+- [The coordinator's work between a round's opening and its announcement](coordinator-critical-path.md)
+- [Damaged files](damaged-files.md)
+- [The dashboard's data and its token](dashboard.md)
+- [Dated exports and workbooks](dated-exports.md)
+- [Declared capacity](declared-capacity.md)
+- [Declared columns](declared-columns.md)
+- [Deleting deferred remainders, and migrating the networks that have them](migration.md)
+- [Design review after the round redesign](design-review.md)
+- [Deterministic simulation](deterministic-simulation.md)
+- [The directed check](directed-check.md)
+- [Directed schedules after the byte limiter](hourly-directed-schedules.md)
+- [Enrolment, and the witnesses' bootstrap](enrolment.md)
+- [Every read of a ledger copy is verified](ledger-damage.md)
+- [Exact sums on the public basis](exact-sums.md)
+- [False displays of the dashboard](dashboard-displays.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Fewer duration constants](durations.md)
+- [FHIR Bulk Data as a source](fhir-source.md)
+- [The final check](final-check.md)
+- [Final refusals, an assumed first norm, and weights by clinic](final-refusals.md)
+- [The fourth final check](final-check-4.md)
+- [Full size and real faults on many machines](multi-machine.md)
+- [The gate](gate.md)
+- [Heads for everybody, through home relays](relays.md)
+- [Health reporting](health-reporting.md)
+- [The history checker](history-checker.md)
+- [Holders in different failure domains](failure-domains.md)
+- [Holders, groups and distribution](placement.md)
+- [Isolating prediction](prediction-isolation.md)
+- [Large sites](large-sites.md)
+- [The last seconds of a round](round-tail.md)
+- [Late clinics after splits, and the CPU time of `tiny`](late-clinics.md)
+- [Launching 1,000 nodes, and leaving none behind](launcher.md)
+- [The ledger lives on witnesses](ledger.md)
+- [The ledger's size and cost](ledger-size.md)
+- [Links outside the nodes](link-emulator.md)
+- [Low-rank updates](low-rank-encoding.md)
+- [A masked contribution enters one sum, fixed in the ledger](sealed-batches.md)
+- [Masked contributions](masked-contributions.md)
+- [Matching](matching.md)
+- [Measuring the round as it is deployed](deployed-benchmark.md)
+- [Memory per clinic](memory.md)
+- [The merge rule, bad updates and encodings](merge-rule.md)
+- [The models' coordinates](model-coordinates.md)
+- [The neural model](neural-model.md)
+- [Nodes behind load balancers, proxies and NAT](network-equipment.md)
+- [The note generator](note-generator.md)
+- [Notes of experts with too few authors](rare-experts.md)
+- [One delta counts once](duplicate-deltas.md)
+- [One limiter for the server's bytes](byte-limiter.md)
+- [One note for each visit](visit-identifiers.md)
+- [One package for migrations, and wire protocol 4](migrations.md)
+- [One table of blobs](blob-table.md)
+- [Packages, and merges in factor space](packages.md)
+- [Personal parts after a restart](personal-parts.md)
+- [A pilot's disk](pilot-disk.md)
+- [The public basis, its ranks and the merge rule](public-basis.md)
+- [The PyTorch adapter](pytorch-adapter.md)
+- [The quality misses](quality-tuning.md)
+- [Random schedules with settings and operator commands](operator-schedules.md)
+- [Reaching a clinic from other systems](integration.md)
+- [Reading exports](reading-exports.md)
+- [Reads are confirmed by a majority, not by a clock](confirmed-reads.md)
+- [A recovery from stale witnesses needs consent](stale-recovery.md)
+- [Recovery time of a large network](recovery-time.md)
+- [Release control](release-control.md)
+- [Remainders through splits and rollbacks](remainders.md)
+- [Restoring the weakened fault tests](restored-fault-tests.md)
+- [Review of assumptions and structure](review.md)
+- [`revoke` and `leave` give up no last copy](last-copies.md)
+- [Row boundaries](row-boundaries.md)
+- [The second final check](final-check-2.md)
+- [Secure aggregation of shared updates](secure-aggregation.md)
+- [A served model is one immutable bundle](served-bundle.md)
+- [Serving from packages](serving-packages.md)
+- [Slow peers, mass pauses and small networks](hedging.md)
+- [Slow trainers, hung trainers and pauses](late-training.md)
+- [Spelling correction and the scope of a negation](spelling-and-negation.md)
+- [Storage peers](storage-peers.md)
+- [Structured columns](structured-columns.md)
+- [The test suite on two cores](test-suite.md)
+- [The third final check](final-check-3.md)
+- [Timings before and after tuning](timings.md)
+- [Tokens for a restart of all nodes](restart-tokens.md)
+- [The transformer contains the built-in model](transformer-blend.md)
+- [The transformer model](transformer-model.md)
+- [The transformer's cohort expert, and its last tenths](transformer-cohorts.md)
+- [Transport](transport.md)
+- [Tree or stripes for a hot expert](reduction.md)
+- [Two soaks did not settle after a witness's host was wiped or restored](lead-wiped-witness-soak-stall.md)
+- [The two-note rule](two-note-rule.md)
+- [Users' own models](users-own-models.md)
+- [What has no copy is reported, and blocks nothing](lost-blobs.md)
+- [When repair has finished](repair.md)
+- [The whole model at every clinic](local-model.md)
+- [Whom a round waits for](stragglers.md)
