@@ -1,10 +1,13 @@
 """Work that needs more bytes than a small network has tokens for in a minute."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from tests.deterministic import test_allowance_liveness as liveness
 from tests.deterministic import test_ledger_backlog as backlog
 from tests.deterministic.failover import find_active
+from tests.deterministic.floods import submit_delta
 from tests.deterministic.test_history_download import open_network_with_stale_deltas
 from tests.deterministic.test_promotion_bytes import list_served_releases, promote_release
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -27,8 +30,14 @@ def test_each_of_eight_restarts_of_the_only_coordinator_takes_under_a_minute():
 
 
 def test_stale_delta_gets_its_answer_within_a_minute_after_a_flood_and_a_disk_loss():
-    with open_network_with_stale_deltas(follows_flood=True) as (_, _, clinic), expect_known_bug():
-        assert not clinic.service.author.core.submissions
+    with open_network_with_stale_deltas(follows_flood=True) as (network, _, clinic):
+        base = SimpleNamespace(number=0, digest=clinic.genesis.initial_digests[0])
+        answers = []
+        for _ in range(MAX_WAIT_S):
+            answers.append(submit_delta(clinic, 0, base, seed=1000))
+            network.advance_time(1)
+        with expect_known_bug():
+            assert any(answer.done() and "retry" not in answer.result() for answer in answers)
 
 
 def test_promotion_takes_effect_within_a_minute_with_empty_buckets():
