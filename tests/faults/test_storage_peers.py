@@ -30,7 +30,8 @@ def test_outbound_only_clinics_train_through_storage_peers(start_cluster, tmp_pa
     assert report["rounds"][-1]["inclusion_rate"] == 1
     assert report["rounds"][-1]["measured_clinic_count"] == 5
     merges = [record for record in cluster.read_ledger("version_committed") if record["contributions"]]
-    assert {name for record in merges for name in record["holders"]} == peers
+    # A record names the first two roots to agree, so the slowest peer may be in none.
+    assert {len(peers.intersection(record["holders"])) for record in merges} == {2}
     assert {
         node.name for node in cluster.manifest.clinics if node.role == "storage" and node.witness
     } == peers
