@@ -20,6 +20,7 @@ import tempfile
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import ExitStack, aclosing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,7 @@ SETTINGS = ModelSettings(model=SYNTHETIC_MODEL, expert_bytes=20_000_000, options
 # The shared updates have 60 MB, as those of the neural model do.
 DEPLOYED_SETTINGS = msgspec.structs.replace(SETTINGS, options={"shared_sample_size": 192, "row_count": 1000})
 CLINICS_PER_DRIVER = 800
+DOMAIN_COUNT = 3
 # Leaves idle time between rounds.
 DEPLOYED_INTERVAL_S_PER_CLINIC = 0.007
 # The history checker polls the ledger this often. It and 126 machines of a fleet poll the status.
@@ -69,7 +71,10 @@ def provision_network(
     def issue_credentials(name: str, role: str) -> str:
         return authority.issue_credentials(name, role, files.get_credentials(name), 1)
 
-    links = assign_links("reference", clinic_count, seed=0)
+    links = [
+        replace(link, domain=f"domain-{index % DOMAIN_COUNT}")
+        for index, link in enumerate(assign_links("reference", clinic_count, seed=0))
+    ]
     names = [f"clinic-{index:05}" for index in range(clinic_count)]
     for name in names:
         issue_credentials(name, CLINIC_ROLE)

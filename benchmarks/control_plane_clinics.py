@@ -183,6 +183,7 @@ class SimulatedClinic:
             True,
             list(map(self._describe_pin, self._pins)),
             unmasking_key=self._unmasking_key,
+            domain=link.domain,
         )
 
     def _resume_session(self, welcome: control.Welcome) -> None:

@@ -35,7 +35,7 @@ def wait_for_contributions(deployment):
 
 def is_refused_by_name(deployment, clinic):
     status = deployment.run_command(deployment.wait_for_active_coordinator(), "status").stdout
-    return any(clinic in line and "protocol version 3, expected 4" in line for line in status.splitlines())
+    return any(clinic in line and "protocol version 3, expected 5" in line for line in status.splitlines())
 
 
 def list_merged_ids(records):

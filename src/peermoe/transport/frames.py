@@ -6,7 +6,7 @@ from typing import Annotated, Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 4
+PROTOCOL_VERSION: Final = 5
 
 # Body length, kind, priority, and the id of a call or flow.
 HEADER: Final = struct.Struct("<IBBI")
