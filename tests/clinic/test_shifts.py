@@ -1,6 +1,7 @@
 """Status warns of a clinic whose accuracy, abstentions or label mix has shifted. The notes are synthetic."""
 
 import numpy as np
+import pytest
 
 from peermoe.clinic.shifts import ShiftDetector
 from peermoe.model.evaluation import OutcomeCounts
@@ -20,14 +21,30 @@ def test_arriving_notes_raise_no_warning_until_their_scale_is_reversed():
         labels = np.append(labels, 4 - generator.choice(5, 20, p=LABEL_SHARES))
         shifts = detector.list_shifts(None, labels)
     assert shifts == ("label_mix",)
+    for _ in range(200):
+        labels = np.append(labels, 4 - generator.choice(5, 20, p=LABEL_SHARES))
+        assert detector.list_shifts(None, labels) == ("label_mix",)
 
 
-def test_a_shift_of_the_scores_lasts_for_the_window():
+def test_shift_of_the_scores_is_reported_until_they_recover():
     detector = ShiftDetector(5)
     for correct_count in (20, 60, 75, 68):
         assert not detector.list_shifts(OutcomeCounts(100, correct_count), ())
-    shifts = [detector.list_shifts(OutcomeCounts(100, 40, 30), ()) for _ in range(24)]
-    assert (shifts[0], shifts[20], shifts[-1]) == (("accuracy", "abstentions"),) * 2 + ((),)
+    shifts = [detector.list_shifts(OutcomeCounts(100, 40, 30), ()) for _ in range(100)]
+    assert set(shifts) == {("accuracy", "abstentions")}
+    assert detector.list_shifts(OutcomeCounts(100, 40), ()) == ("accuracy",)
+    assert not detector.list_shifts(OutcomeCounts(100, 72), ())
+
+
+@pytest.mark.parametrize("appended_count", [0, 20])
+def test_reversed_scale_is_reported_until_the_export_is_corrected(appended_count):
+    generator, detector = np.random.default_rng(0), ShiftDetector(5)
+    labels = generator.choice(5, 1000, p=LABEL_SHARES)
+    assert not detector.list_shifts(None, labels)
+    for _ in range(100):
+        labels = np.append(labels, generator.choice(5, appended_count, p=LABEL_SHARES))
+        assert detector.list_shifts(None, 4 - labels) == ("label_mix",)
+    assert not detector.list_shifts(None, labels)
 
 
 def test_status_names_the_clinic_that_reverses_its_labels(start_cluster):
