@@ -112,11 +112,11 @@ class ReplicaIndex:
         return chain.from_iterable(list_live_blobs(self._state, expert) for expert in self._state.versions)
 
     def list_holders(self) -> set[str]:
-        """Return every holder of record that counts as live."""
+        """Return the live holders of record and keepers of seeds. An author may be outbound-only."""
         if self._scanned_sequence != self._state.sequence:
             self._scanned_sequence, self._unscanned_experts = self._state.sequence, set(self._holders)
         self.list_deficits()
-        return set(filter(self.is_eligible, set[str]().union(*self._holders.values())))
+        return set(filter(self._fleet.is_live, set[str]().union(*self._holders.values())))
 
     def is_needed(self, holder: str) -> bool:
         """Whether a blob of `holder` has fewer than two eligible holders, or too few key shares."""
