@@ -48,7 +48,7 @@ def run_benchmark(options: argparse.Namespace) -> None:
     if options.hosts:
         if not options.bundle:
             raise InputError("--hosts needs --bundle, the directory to copy to every host")
-        write_bundle(options.bundle, *arguments, options.hosts.split(","), options.first_port)
+        write_bundle(options.bundle, *arguments, options.hosts.split(","), options.first_port, options.notes)
         return
     with create_temporary_directory(options.state_parent) as directory:
         bundle, output_directory = (
@@ -57,7 +57,7 @@ def run_benchmark(options: argparse.Namespace) -> None:
         )
         # In another process, because creating a model may start threads, and the launcher forks.
         writer = multiprocessing.Process(
-            target=run_and_exit, args=[lambda: write_bundle(bundle, *arguments, [], 0)]
+            target=run_and_exit, args=[lambda: write_bundle(bundle, *arguments, [], 0, options.notes)]
         )
         writer.start()
         writer.join()
@@ -89,6 +89,7 @@ def main() -> None:
     run.add_argument("--model-option", dest="model_options", action="append", default=[])
     for name in ("--model", "--expert-size", "--encoding", "--link-profile"):
         run.add_argument(name)
+    run.add_argument("--notes", type=parse_path, help="a data directory to divide into the clinics")
     run.add_argument("--link-scale", type=float)
     run.add_argument("--paused-fraction", type=float)
     run.add_argument("--release", help="a git revision or a checkout whose nodes run instead of these")

@@ -20,7 +20,7 @@ import uvloop
 from benchmarks.speed import monitor
 from benchmarks.speed.coordinator import POLL_INTERVAL_S, STATUS_PATH, CoordinatorClient
 from benchmarks.speed.driver import RoundDriver, read_ledger
-from benchmarks.speed.notes import append_notes, write_notes
+from benchmarks.speed.notes import append_notes, load_probe_texts, write_notes
 from benchmarks.speed.plan import RELEASE_NAME, Plan, load_plan
 from benchmarks.speed.probes import ServingMonitor
 from benchmarks.speed.records import HostRecord, NodeRecord, write_record
@@ -101,9 +101,12 @@ class _HostRun:
             self._role_faults = RoleFaults(
                 plan, self._running, self._coordinator, self._injector, record.faults, directory
             )
-            self._serving = ServingMonitor(plan, session, self._clinics, record.nodes)
+            self._serving = ServingMonitor(
+                plan, session, self._clinics, record.nodes, load_probe_texts(directory)
+            )
             self._start_task(self._serving.observe_clinics())
             self._start_task(monitor.sample_usage(self._running, record, directory))
+            self._start_task(monitor.sample_activity(self._running, record))
             rounds = self._start_task(self._follow_rounds())
             if self._is_server_host:
                 await RoundDriver(plan, manifest, record, directory).run_rounds()
@@ -193,7 +196,7 @@ def run_host(
     # Keeps room for the record, in case the nodes fill the disk.
     (reserve_file := state_directory / "reserve").write_bytes(bytes(_RESERVE_BYTES))
     # In another process, so that forked nodes do not inherit the memory of all clinics' notes.
-    generator = multiprocessing.Process(target=write_notes, args=(plan, host, state_directory))
+    generator = multiprocessing.Process(target=write_notes, args=(plan, host, state_directory, bundle))
     generator.start()
     generator.join()
     if generator.exitcode:

@@ -13,7 +13,8 @@ from benchmarks.speed.records import HostRecord, NodeRecord, UsageSample
 from peermoe.testing.cluster.assembly import OpenCluster
 from peermoe.testing.cluster.processes import list_process_tree
 
-_USAGE_INTERVAL_S: Final = 0.5
+_USAGE_INTERVAL_S: Final = 1.0
+_ACTIVITY_INTERVAL_S: Final = 0.15
 # Keeps the sampling of a machine with hundreds of nodes to a few percent of one core.
 _INTERVAL_S_PER_NODE: Final = 0.01
 
@@ -28,6 +29,22 @@ def _read_status_bytes(pid: int, field: str, file_name: str = "status") -> int:
     return 1024 * int((text.partition(f"\n{field}:")[2] or "0").split()[0])
 
 
+def _read_link_bytes(pid: int) -> tuple[int, int]:
+    counters = Path(f"/proc/{pid}/net/dev").read_text().partition(" eth0:")[2].split() or ["0"] * 9
+    return int(counters[8]), int(counters[0])
+
+
+def _read_activity(main_pid: int) -> tuple[int, int, int, bool]:
+    """Return cumulative CPU ms, kB sent and kB received, and whether a thread waits for the disk."""
+    pids = list_process_tree(main_pid)
+    # The ID that clock_getcpuclockid(3) returns. /proc has a resolution of only 10 ms.
+    cpu_s = sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+    paths = (path for pid in pids for path in Path(f"/proc/{pid}/task").iterdir())
+    is_blocked = any(b") D " in (path / "stat").read_bytes() for path in paths)
+    sent_bytes, received_bytes = _read_link_bytes(main_pid)
+    return round(1000 * cpu_s), sent_bytes // 1000, received_bytes // 1000, is_blocked
+
+
 def sample_node(main_pid: int, record: NodeRecord) -> None:
     pids = list_process_tree(main_pid)
     # Shared memory is mapped by several of the processes, and counts once.
@@ -38,10 +55,9 @@ def sample_node(main_pid: int, record: NodeRecord) -> None:
     record.peak_anonymous_bytes = max(record.peak_anonymous_bytes, anonymous_bytes)
     record.process_count = max(record.process_count, len(pids))
     record.core_count = len(set().union(*map(os.sched_getaffinity, pids)))
-    counters = Path(f"/proc/{main_pid}/net/dev").read_text().partition(" eth0:")[2].split() or ["0"] * 9
     write_bytes = sum(psutil.Process(pid).io_counters().write_bytes for pid in pids)
     cpu_ms = sum(map(_read_cpu_ms, pids))
-    record.usage.append(UsageSample(time.time(), cpu_ms, int(counters[8]), int(counters[0]), write_bytes))
+    record.usage.append(UsageSample(time.time(), cpu_ms, *_read_link_bytes(main_pid), write_bytes))
 
 
 def measure_directory(directory: Path) -> int:
@@ -51,6 +67,25 @@ def measure_directory(directory: Path) -> int:
         with suppress(OSError):
             byte_count += 512 * path.stat().st_blocks
     return byte_count
+
+
+async def sample_activity(running: OpenCluster, record: HostRecord) -> None:
+    totals: dict[str, list[int]] = {}
+    while True:
+        await asyncio.sleep(max(_ACTIVITY_INTERVAL_S, _INTERVAL_S_PER_NODE * len(record.nodes)))
+        record.activity_times.append(time.time())
+        for name, node_record in record.nodes.items():
+            cpu_ms = sent_kb = received_kb = is_blocked = 0
+            with suppress(OSError):  # The node is down.
+                if pid := running.supervisor.find_pid(name):
+                    *counters, is_blocked = _read_activity(pid)
+                    cpu_ms, sent_kb, received_kb = (
+                        max(0, new - old)
+                        for new, old in zip(counters, totals.get(name, counters), strict=True)
+                    )
+                    totals[name] = counters
+            node_record.activity.append((cpu_ms, sent_kb, received_kb, int(is_blocked)))
+            await asyncio.sleep(0)
 
 
 async def sample_usage(running: OpenCluster, record: HostRecord, state_directory: Path) -> None:

@@ -1,6 +1,7 @@
-"""The clinics' synthetic notes: the `conflict` scenario with one hot complaint, and later arrivals."""
+"""The clinics' notes and later arrivals: real ones, or the `conflict` scenario with one hot complaint."""
 
 import csv
+import json
 import math
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from benchmarks.speed.plan import Plan
+from benchmarks.speed.real_notes import DividedNotes, load_rows
 from peermoe.data import generate
 from peermoe.data.complaints import COMPLAINTS
 from peermoe.data.rendering import render_notes
@@ -17,6 +19,9 @@ BULK_ARRIVAL: Final = "bulk"
 _BULK_NOTE_COUNT: Final = 50_000
 _ARRIVAL_FRACTION: Final = 0.01
 _TEST_NOTE_COUNT: Final = 50
+_PROBE_TEXTS_NAME: Final = "probe-texts.json"
+_PROBE_TEXTS_PER_COMPLAINT: Final = 3
+_REAL_PROBE_TEXT_COUNT: Final = 300
 # These clinics also have notes of one wording, which the gate routes to the same experts.
 _HOT_CLINIC_FRACTION: Final = 0.7
 _HOT_NOTE_FRACTION: Final = 0.3
@@ -44,13 +49,21 @@ def generate_rows(
     return rows
 
 
-def write_notes(plan: Plan, host: str, state_directory: Path) -> None:
+def write_notes(plan: Plan, host: str, state_directory: Path, bundle: Path) -> None:
     """Write the exports and later arrivals of `host`'s clinics. They do not depend on the placement."""
     preset, placement, generator = plan.preset, plan.place_clinics(), np.random.default_rng(plan.seed)
     ranking = generator.permutation(len(COMPLAINTS))
     note_counts = generate.draw_note_counts(generator, preset.clinic_count)
     mixes = generate.draw_complaint_mixes(generator, "conflict", preset.clinic_count, ranking)
     shifts = generate.draw_label_shifts(generator, ranking)
+    complaints = np.tile(np.arange(len(COMPLAINTS)), _PROBE_TEXTS_PER_COMPLAINT)
+    probe_texts, real_notes = render_notes(generator, complaints)[0], None
+    if preset.labels:
+        real_rows = load_rows(bundle)
+        real_notes = DividedNotes(real_rows, preset.clinic_count)
+        note_counts = np.ceil(note_counts * real_notes.mean_row_count / note_counts.mean())
+        probe_texts = [text for text, _ in real_rows[:: math.ceil(len(real_rows) / _REAL_PROBE_TEXT_COUNT)]]
+    (state_directory / _PROBE_TEXTS_NAME).write_text(json.dumps(list(probe_texts)))
     hospital, bulk_clinic = plan.find_large_hospital(), plan.find_bulk_clinic()
     for index, name in enumerate(plan.list_links()):
         if placement[name] != host:
@@ -61,13 +74,17 @@ def write_notes(plan: Plan, host: str, state_directory: Path) -> None:
         )
         if name == bulk_clinic and "bulk-notes" in preset.role_faults:
             arrivals[BULK_ARRIVAL] = _BULK_NOTE_COUNT
-        rows = generate_rows(
-            np.random.default_rng([plan.seed, 1 + index]),
-            note_count + _TEST_NOTE_COUNT + sum(arrivals.values()),
-            mixes[index],
-            shifts[index % len(shifts)],
-            index < _HOT_CLINIC_FRACTION * preset.clinic_count,
-        )
+        total_count = note_count + _TEST_NOTE_COUNT + sum(arrivals.values())
+        if real_notes:
+            rows = real_notes.select_rows(index, total_count)
+        else:
+            rows = generate_rows(
+                np.random.default_rng([plan.seed, 1 + index]),
+                total_count,
+                mixes[index],
+                shifts[index % len(shifts)],
+                index < _HOT_CLINIC_FRACTION * preset.clinic_count,
+            )
         for file_name, row_count in (("train.csv", note_count), ("test.csv", _TEST_NOTE_COUNT)):
             export = [("text", "label"), *(rows.pop() for _ in range(row_count))]
             _write_rows(state_directory / "data" / name / file_name, export)
@@ -82,6 +99,5 @@ def append_notes(state_directory: Path, clinic: str, arrival: int | str) -> None
         export.write(_get_arrival_file(state_directory, clinic, arrival).read_bytes())
 
 
-def generate_probe_texts(seed: int, texts_per_complaint: int) -> list[str]:
-    generator, complaints = np.random.default_rng([seed, 0, 1]), np.arange(len(COMPLAINTS))
-    return [text for _ in range(texts_per_complaint) for text in render_notes(generator, complaints)[0]]
+def load_probe_texts(state_directory: Path) -> list[str]:
+    return json.loads((state_directory / _PROBE_TEXTS_NAME).read_text())

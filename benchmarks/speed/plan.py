@@ -13,6 +13,7 @@ from typing import Final
 import msgspec
 
 from benchmarks.speed.presets import Preset
+from benchmarks.speed.real_notes import copy_rows, load_rows
 from peermoe.cli.options import parse_model_overrides
 from peermoe.config import RoundConfig
 from peermoe.data.links import Link, assign_links
@@ -99,7 +100,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             ]
             + [ClinicInput(name, link) for name, link in self.list_storage_links().items()],
             model_overrides=parse_model_overrides(
-                preset.model, preset.model_options, None, preset.expert_size, preset.encoding, self.seed
+                preset.model,
+                preset.model_options,
+                preset.labels,
+                preset.expert_size,
+                preset.encoding,
+                self.seed,
             ),
             rounds=RoundConfig()
             if self.has_round_command
@@ -130,7 +136,13 @@ def _extract_release(plan: Plan, options: ClusterOptions) -> None:
 
 
 def write_bundle(
-    directory: Path, name: str, preset: Preset, seed: int, hosts: list[str], first_port: int
+    directory: Path,
+    name: str,
+    preset: Preset,
+    seed: int,
+    hosts: list[str],
+    first_port: int,
+    notes: Path | None,
 ) -> Plan:
     if directory.exists():
         raise InputError(f"the bundle {directory} exists; expected a new directory")
@@ -138,6 +150,11 @@ def write_bundle(
         raise InputError(
             "--hosts needs emulated links, the coordinator's host, and at most one host per clinic"
         )
+    if notes:
+        directory.mkdir(mode=0o700, parents=True)
+        copy_rows(notes, directory)
+        labels = sorted({label for _, label in load_rows(directory)})
+        preset = msgspec.structs.replace(preset, labels=",".join(labels))
     plan = Plan(
         name=name, preset=preset, seed=seed, created_at=time.time(), hosts=hosts, first_port=first_port
     )

@@ -43,6 +43,8 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
     idle_round_count: int = 2
     model: str = "neural"
     model_options: list[str] = []
+    # Those of the bundle's real notes, comma-separated. None for synthetic notes.
+    labels: str | None = None
     expert_size: str | None = "20MB"
     encoding: str | None = None
     link_profile: str = "reference"
@@ -59,7 +61,7 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
     # For a release without `peermoe round open`: the seconds between openings.
     release_interval_s: float = 25.0
     # The latency within which a prediction must be answered for its experts to count as served.
-    prediction_limit_ms: float = 30.0
+    prediction_limit_ms: float = 20.0
     # figure -> its upper limit
     targets: dict[str, float] = {}
 
@@ -91,12 +93,21 @@ PRESETS: Final = {
         targets={
             "round_time_p99_s": 2.5,
             "worst_round_time_p99_s": 4,
-            "worst_all_current_p99_s": 5,
-            "worst_closed_s": 8,
-            "server_percent": 0.01,
-            "peak_anonymous_mb": 600,
-            "highest_disk_write_mb": 50,
+            "all_current_p99_s": 4,
+            "peak_anonymous_mb": 500,
+            "highest_disk_write_mb": 30,
         }
+    ),
+    "transformer": Preset(
+        model="transformer",
+        prediction_limit_ms=40,
+        targets={
+            "round_time_p99_s": 4,
+            "worst_round_time_p99_s": 6,
+            "all_current_p99_s": 6,
+            "peak_anonymous_mb": 1000,
+            "highest_disk_write_mb": 30,
+        },
     ),
     "firewalled": Preset(clinic_count=200, link_profile="firewalled", targets={"round_time_p99_s": 4}),
     "storage-peers": Preset(

@@ -13,7 +13,6 @@ from typing import Final
 import aiohttp
 import msgspec
 
-from benchmarks.speed.notes import generate_probe_texts
 from benchmarks.speed.plan import Plan
 from benchmarks.speed.records import NodeRecord, Probe, VersionSample
 from peermoe.testing.cluster.manifest import Node
@@ -22,7 +21,6 @@ from peermoe.testing.cluster.manifest import Node
 _POLL_INTERVAL_S: Final = 0.1
 _RETRY_INTERVAL_S: Final = 0.02
 _BACKOFF_RATIO: Final = 0.2
-_TEXTS_PER_COMPLAINT: Final = 3
 # One clinic in this many is probed in a round, but at least this many clinics.
 _PROBE_STRIDE: Final = 8
 # Polling more clinics would take cores from them. The others' round times are those that they report.
@@ -50,6 +48,7 @@ class ServingMonitor:
         session: aiohttp.ClientSession,
         clinics: Sequence[Node],
         records: Mapping[str, NodeRecord],
+        texts: Sequence[str],
     ) -> None:
         """`clinics` is the whole fleet, and `records` has this machine's nodes."""
         self._session, self._records = session, records
@@ -58,7 +57,7 @@ class ServingMonitor:
         self._polled = dict(local_clinics[:_MAX_POLLED_COUNT])
         polled_count = len(clinics) if plan.hosts else len(self._polled)
         self._stride = min(_PROBE_STRIDE, max(1, polled_count // _PROBE_STRIDE))
-        self._texts = generate_probe_texts(plan.seed, _TEXTS_PER_COMPLAINT)
+        self._texts = texts
         self._texts_by_expert = defaultdict[int | str, deque[str]](deque)
         self._unrouted_texts = deque(self._texts)
         self._probed_names: set[str] = set()

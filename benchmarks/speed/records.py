@@ -46,6 +46,9 @@ class NodeRecord(msgspec.Struct):
     core_count: int = 0
     peak_anonymous_bytes: int = 0
     usage: list[UsageSample] = []
+    # For each of its machine's `activity_times`: the CPU ms, kB sent and kB received since the previous one,
+    # and whether a thread waits for the disk.
+    activity: list[tuple[int, int, int, int]] = []
     served: list[VersionSample] = []
     probes: list[Probe] = []
     state_bytes: int = 0
@@ -74,6 +77,7 @@ class HostRecord(msgspec.Struct, kw_only=True):
     nodes: dict[str, NodeRecord] = {}
     # (time, the busy percentage of all cores since the previous sample, the emulator's CPU time in ms)
     load: list[tuple[float, float, int]] = []
+    activity_times: list[float] = []
     # At the end of the run, and before its first counted round.
     emulator: Statistics | None = None
     warm_up_emulator: Statistics | None = None

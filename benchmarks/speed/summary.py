@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from benchmarks.speed.activity import tabulate_activities
 from benchmarks.speed.analysis import Run, compute_p99, compute_rate
 from benchmarks.speed.figures import list_deviations, list_disqualifications, list_figures
 from peermoe.protocol.reports import ClinicResult, RoundResult
@@ -34,9 +35,11 @@ def _format_table(rows: list[list[object]]) -> Iterator[str]:
 
 def describe_rounds(run: Run) -> Iterator[str]:
     columns = (
-        "round gap p50 p99 reported current listed closed bound included slowest faulted hot splits moves"
+        "round gap p50 p99 reported current listed closed bound included slowest faulted hot experts each"
     )
-    rows: list[list[object]] = [[*columns.split(), "deferred", "server MB", "peer MB", "accuracy"]]
+    rows: list[list[object]] = [
+        [*columns.split(), "splits", "moves", "deferred", "server MB", "peer MB", "accuracy"]
+    ]
     for item in run.report.rounds:
         number, times = item.round, run.times[item.round]
         seconds = (
@@ -55,6 +58,8 @@ def describe_rounds(run: Run) -> Iterator[str]:
                 *(f"{rate:.2%}" for rate in (item.inclusion_rate, item.slowest_tier_inclusion_rate)),
                 item.faulted_clinic_count,
                 f"{max(trainer_counts.values(), default=0) / run.report.clinic_count:.0%}",
+                len(trainer_counts),
+                f"{len(authors) / max(1, len({name for _, name in authors})):.1f}",
                 *(counts.get(number, 0) for counts in (run.server.split_counts, run.server.move_counts)),
                 len(item.deferrals),
                 *(f"{byte_count / 1e6:.1f}" for byte_count in (item.server_bytes, item.peer_bytes)),
@@ -225,6 +230,7 @@ def describe_run(run: Run) -> Iterator[str]:
     for section in (
         describe_rounds,
         describe_phases,
+        lambda run: _format_table(list(tabulate_activities(run))),
         describe_stragglers,
         describe_tiers,
         describe_probes,

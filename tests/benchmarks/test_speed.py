@@ -16,13 +16,16 @@ from msgspec.structs import replace
 
 pytest.importorskip("psutil")
 
+from benchmarks.speed.activity import accumulate_activities
 from benchmarks.speed.analysis import Run
 from benchmarks.speed.driver import read_ledger
 from benchmarks.speed.monitor import sample_node
 from benchmarks.speed.notes import append_notes, write_notes
 from benchmarks.speed.plan import LOCAL_HOST, Plan
 from benchmarks.speed.presets import PRESETS
+from benchmarks.speed.real_notes import DividedNotes
 from benchmarks.speed.records import HostRecord, Merge, NodeRecord, Probe, VersionSample
+from peermoe.data.links import Link
 from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 from peermoe.testing.cluster.report import FaultEvent, Report, Workload
 
@@ -110,7 +113,7 @@ def test_slow_predictions_in_the_sample_delay_every_clinic():
 def test_every_export_grows_by_one_percent_and_the_hospital_is_large(tmp_path):
     preset = replace(PRESETS["full-size"], clinic_count=20, hospital_note_count=6000)
     plan = Plan(name="", preset=preset, seed=0, created_at=0, hosts=[], first_port=0)
-    write_notes(plan, LOCAL_HOST, tmp_path)
+    write_notes(plan, LOCAL_HOST, tmp_path, tmp_path)
     hot_clinic_count = 0
     for name in plan.list_links():
         export = tmp_path / "data" / name / "train.csv"
@@ -120,6 +123,22 @@ def test_every_export_grows_by_one_percent_and_the_hospital_is_large(tmp_path):
         append_notes(tmp_path, name, preset.last_round)
         assert export.read_text().count("\n") - 1 == note_count + math.ceil(note_count / 100)
     assert hot_clinic_count == 14
+
+
+def test_divided_notes_are_consecutive_and_every_second_clinic_swaps_two_labels():
+    notes = DividedNotes([(str(index), "aaaabbbccd"[index % 10]) for index in range(20)], clinic_count=2)
+    assert [label for _, label in sorted(notes.select_rows(0, 10))] == list("aaaabbbccd")
+    assert sorted(notes.select_rows(1, 10)) == list(zip(map(str, range(10, 20)), "aaaacccbbd", strict=True))
+
+
+def test_an_interval_is_divided_into_computing_sending_disk_and_waiting():
+    # 1,000 kB take 0.8 s of the uplink, and 0.2 s of the downlink.
+    activity = [(9, 9, 9, 1), (500, 1000, 0, 1), (100, 0, 1000, 1), (100, 0, 0, 0)]
+    run = create_run({"clinic": NodeRecord(activity=activity)}, [])
+    run = dataclasses.replace(
+        run, workload=dataclasses.replace(run.workload, links={"clinic": Link(10, 40, False)})
+    )
+    assert accumulate_activities(run, "clinic", [0, 1, 2, 3])[:, -1] == pytest.approx([0.7, 0.7, 0.7, 0.9])
 
 
 def test_a_nodes_memory_includes_its_subprocess():
