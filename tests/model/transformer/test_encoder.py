@@ -16,6 +16,7 @@ from tests.support.tiny_encoder import write_tiny_encoder
 torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")
 
 from peermoe.model.transformer.encoder import Encoder, LayerWeights  # noqa: E402
+from peermoe.model.transformer.linear import FactoredLinear  # noqa: E402
 
 
 @pytest.fixture
@@ -122,3 +123,16 @@ def test_init_with_a_wrong_encoder_writes_nothing(tmp_path):
 def test_coordinator_imports_no_pytorch():
     code = "import sys, peermoe.coordinator.main, peermoe.model.registry; sys.exit('torch' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize("factor_count", [1, 3])
+def test_factored_linear_has_the_gradients_of_the_dense_layer(factor_count):
+    shapes = (3, 5, 8), (6, 8), (6,), (factor_count, 6, 2), (factor_count, 2, 8)
+    inputs, matrix, bias, left, right = (torch.randn(shape) for shape in shapes)
+    trained = [tensor.requires_grad_() for tensor in (inputs, matrix, bias, left)]
+    outputs = (
+        FactoredLinear.apply(inputs, matrix, bias, left, right),
+        inputs @ (matrix + left @ right).mT + bias,
+    )
+    actual, expected = ((output, *torch.autograd.grad(output.square().sum(), trained)) for output in outputs)
+    torch.testing.assert_close(actual, expected, rtol=1e-3, atol=1e-3)

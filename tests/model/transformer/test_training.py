@@ -1,5 +1,6 @@
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -318,3 +319,40 @@ def test_export_predicts_with_a_copy_of_the_encoder_only(request, fixture_name, 
     assert np.array_equal(model.predict_probabilities(TEXTS), network.predict_texts(CLINIC, TEXTS))
     with pytest.raises(InputError, match="has the digest"):
         load_offline_model(path, encoder_directory=write_tiny_encoder(tmp_path / "other", seed=1))
+
+
+def fit_distinct_notes(network, *generals):
+    """Return the trainer after a fit to each of `generals`, and the notes that the last one encoded."""
+    notes = [(f"{text} {number}", label) for number in (1, 2) for text, label in NOTES]
+    trainer, experts = create_trainer(network, notes), network.export_experts()
+    encoder = trainer._composer.encoder
+    for general in generals:
+        with mock.patch.object(encoder, "compute_features", wraps=encoder.compute_features) as compute:
+            trainer.personalise_model(1, network.shared, (experts | {0: general}).get)
+    return trainer, sum(len(call.args[0]) for call in compute.call_args_list)
+
+
+def read_personal_head(trainer):
+    return trainer.export_personal()["transformer.head"]
+
+
+def test_fit_after_a_merge_encodes_few_notes_and_is_exact_after_the_precomputation(network):
+    previous, name = network.export_experts()[0], "layers.2.output.LayerNorm.bias"
+    general = {**previous, name: previous[name] + np.linspace(-1, 1, 32, dtype=np.float32)}
+    (expected, _), (trainer, count) = (
+        fit_distinct_notes(network, *g) for g in ([general], [previous, general])
+    )
+    assert (count, trainer.has_provisional_fit, expected.has_provisional_fit) == (24, True, False)
+    tolerance = 0.05 * float(np.abs(read_personal_head(expected)).max())
+    assert read_personal_head(trainer) == pytest.approx(read_personal_head(expected), abs=tolerance)
+    load_expert = (network.export_experts() | {0: general}).get
+    list(trainer.precompute_round(trainer._notes, 2, network.shared, load_expert))
+    trainer.personalise_model(1, network.shared, load_expert)
+    assert not trainer.has_provisional_fit
+
+
+def test_fit_after_a_rollback_uses_no_features_of_a_very_different_version(network):
+    general = network.export_experts()[0]
+    withdrawn = {**general, MATRIX: np.random.default_rng(0).normal(0, 30, (32, 64)).astype(np.float32)}
+    trainer, count = fit_distinct_notes(network, withdrawn, general)
+    assert (count, trainer.has_provisional_fit) == (2 * len(NOTES), False)

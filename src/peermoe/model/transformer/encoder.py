@@ -19,6 +19,7 @@ from torch import Tensor, nn
 from peermoe.errors import InputError
 from peermoe.model.protocol import Shapes
 from peermoe.model.transformer.files import EncoderFiles
+from peermoe.model.transformer.linear import FactoredLinear
 from peermoe.model.transformer.options import LAYER_PREFIX
 
 # oneDNN, and PyTorch's wrapper of it, cache a kernel for each shape of a bfloat16 product. Only the layers
@@ -39,19 +40,19 @@ _PROBE_TEXTS: Final = ("fever", "fell from a ladder, and has pain in the left wr
 Windows = list[list[int]]
 # The lower layers' output for each window of a note, of shape (tokens, width).
 States = list[Tensor]
-# The `left` and `right` of each product that is added to a matrix.
-FactorLists = Mapping[str, Sequence[tuple[Tensor, Tensor]]]
+# The `left` and `right` of the product that is added to a matrix, as `FactoredLinear` takes them.
+FactorPairs = Mapping[str, tuple[Tensor, Tensor]]
 
 
 class LayerWeights(NamedTuple):
     """The upper layers' weights, by the names of an expert's tensors."""
 
     parameters: Mapping[str, Tensor]
-    factors: FactorLists
+    factors: FactorPairs
     uses_bfloat16: bool
 
     def select_factors(self, indices: Tensor) -> "LayerWeights":
-        factors = {name: [(a[indices], b[indices]) for a, b in pairs] for name, pairs in self.factors.items()}
+        factors = {name: (left[indices], right[indices]) for name, (left, right) in self.factors.items()}
         return self._replace(factors=factors)
 
 
@@ -68,13 +69,13 @@ class _Runner:
         self._layers_path, self._returns_tuple = layers_path, returns_tuple
         self._active_layers = range(0)
         self._states: Tensor | None = None
-        self._factors: FactorLists = {}
+        self._factors: FactorPairs = {}
         layers = self._model.get_submodule(layers_path)
         for index, layer in enumerate(layers.children()):
             layer.forward = partial(self._run_layer, index, layer.forward)
         for name, module in layers.named_modules():
             if isinstance(module, nn.Linear):
-                module.register_forward_hook(partial(self._add_factors, f"{LAYER_PREFIX}{name}.weight"))
+                module.forward = partial(self._run_linear, f"{LAYER_PREFIX}{name}.weight", module)  # type: ignore[method-assign]
 
     def _run_layer(
         self, index: int, forward: Callable[..., Any], states: Tensor, *arguments: Any, **keywords: Any
@@ -85,10 +86,10 @@ class _Runner:
             self._states = states
         return (self._states, None) if self._returns_tuple else self._states
 
-    def _add_factors(self, name: str, _: nn.Module, inputs: tuple[Tensor], output: Tensor) -> Tensor:
-        for left, right in self._factors.get(name, ()):
-            output = output + inputs[0] @ right.mT @ left.mT
-        return output
+    def _run_linear(self, name: str, module: nn.Linear, inputs: Tensor) -> Any:
+        dtype = torch.bfloat16 if torch.is_autocast_enabled("cpu") else torch.float32
+        operands = inputs, module.weight, module.bias, *self._factors.get(name, (None, None))
+        return FactoredLinear.apply(*(None if tensor is None else tensor.to(dtype) for tensor in operands))  # type: ignore[no-untyped-call]
 
     def run_layers(
         self, layers: range, token_ids: Tensor, mask: Tensor, states: Tensor | None, weights: LayerWeights
@@ -222,7 +223,7 @@ class Encoder:
     ) -> Tensor:
         """Return each note's mean output, of shape (notes, width). `notes` must not be empty.
 
-        With `factor_indices`, the factors have a further first axis, from which each note selects its own.
+        With `factor_indices`, each note selects its own entry along the factors' first axis.
         """
         windows = list(chain.from_iterable(notes))
         rows = torch.tensor([row for row, note in enumerate(notes) for _ in note])
@@ -231,9 +232,8 @@ class Encoder:
             token_ids, batch_weights = torch.zeros_like(mask), weights
             if factor_indices is not None:
                 batch_weights = weights.select_factors(factor_indices[rows[indices]])
-            output = self._get_runner().run_layers(
-                self._upper_layers, token_ids, mask, states.float(), batch_weights
-            )
+            states = states.to(torch.bfloat16 if weights.uses_bfloat16 else torch.float32)
+            output = self._get_runner().run_layers(self._upper_layers, token_ids, mask, states, batch_weights)
             window_sums = (output.float() * mask[:, :, None]).sum(1)
             sums = sums.expand(-1, output.shape[2]).index_add(0, rows[indices], window_sums)
         return sums / torch.tensor([[sum(map(len, note))] for note in notes])

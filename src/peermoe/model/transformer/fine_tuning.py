@@ -61,16 +61,17 @@ def fine_tune_coordinates(
     rates |= {name: _COORDINATE_RATE * (basis.rank / basis.shape[1]) ** 0.5 for name, basis in bases.items()}
     groups = [{"params": [changes[name]], "lr": learning_rate * rate} for name, rate in rates.items()]
     optimiser = torch.optim.Adam(groups, fused=True)
-    factors = {
-        name: [*weights.factors.get(name, ()), (changes[name], torch.from_numpy(basis.build_matrix()))]
-        for name, basis in bases.items()
-    }
+    matrices = {name: torch.from_numpy(basis.build_matrix()[None]) for name, basis in bases.items()}
     vector_names = (changes.keys() & weights.parameters.keys()) - bases.keys()
     # Notes of similar length share a batch, which saves a third of the time on padding.
     order = np.argsort([sum(map(len, note)) for note in examples.states], kind="stable")
     batches = np.array_split(order, max(1, round(len(order) / _BATCH_LENGTH)))
     for rows in (batches[index] for index in generator.permutation(len(batches))):
         vectors = {name: weights.parameters[name] + changes[name] for name in vector_names}
+        factors = {name: (changes[name][None], matrix) for name, matrix in matrices.items()}
+        for name, (left, right) in weights.factors.items():
+            trained = factors.get(name, (left[:, :, :0], right[:, :0]))
+            factors[name] = torch.cat([left, trained[0]], 2), torch.cat([right, trained[1]], 1)
         features = encoder.compute_features(
             [examples.states[row] for row in rows],
             LayerWeights({**weights.parameters, **vectors}, factors, weights.uses_bfloat16),

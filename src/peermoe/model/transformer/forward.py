@@ -1,6 +1,5 @@
 """The forward pass: the mean of the encoder's and the term model's logits, plus the routed expert's head."""
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -10,10 +9,9 @@ from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.protocol import ExpertLoader, Tensors, Vector
 from peermoe.model.transformer import initial_head
 from peermoe.model.transformer.cohort import list_common_experts
-from peermoe.model.transformer.encoder import States
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
 from peermoe.model.transformer.terms import TermDesign
-from peermoe.model.transformer.weights import Expert, WeightComposer
+from peermoe.model.transformer.weights import Expert
 
 # Both models are fitted to the labels alone, and so make different errors.
 _SHARE: Final = np.float32(0.5)
@@ -43,21 +41,11 @@ def compose_head(
 
 
 def compute_logits(
-    composer: WeightComposer,
-    states: Sequence[States],
-    design: TermDesign,
-    routes: Indices,
-    shared: Tensors,
-    load_expert: ExpertLoader,
-    uses_bfloat16: bool,
-) -> tuple[Vector, Vector]:
-    """Return the logits without personal parts, of shape (labels, notes), and the centred features."""
-    experts = {expert: load_expert(expert) for expert in {GENERAL_EXPERT, *routes.tolist()}}
-    features = composer.compute_features(states, routes, experts, uses_bfloat16)
-    features -= shared[initial_head.FEATURE_MEAN]
+    features: Vector, design: TermDesign, routes: Indices, shared: Tensors, load_expert: ExpertLoader
+) -> Vector:
+    """Return the logits without personal parts, of shape (labels, notes). `features` is centred."""
     head, logits = compose_head(design, shared, load_expert)
-    del experts[GENERAL_EXPERT]
-    for expert, routed in experts.items():
-        rows = np.flatnonzero(routes == expert)
+    for expert in set(routes.tolist()) - {GENERAL_EXPERT}:
+        rows, routed = np.flatnonzero(routes == expert), load_expert(expert)
         logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]
-    return logits + head @ features.T, features
+    return logits + head @ features.T

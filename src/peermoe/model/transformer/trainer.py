@@ -42,6 +42,7 @@ from peermoe.model.transformer import forward, initial_head, personal
 from peermoe.model.transformer.activations import ActivationCache
 from peermoe.model.transformer.cohort import COHORT_EXPERT, list_common_experts
 from peermoe.model.transformer.encoder import States, has_bfloat16_instructions
+from peermoe.model.transformer.features import FeatureCache
 from peermoe.model.transformer.fine_tuning import Examples
 from peermoe.model.transformer.local_update import LocalTraining
 from peermoe.model.transformer.options import HEAD_WEIGHT, TERM_WEIGHTS, read_options
@@ -65,8 +66,9 @@ _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 # A clinic's bias recurs in each topic's signature, and would outweigh the practices. Without any of it, the
 # matcher finds no groups. See journal/transformer-model.md.
 _SIGNATURE_BIAS_SHARE: Final = np.float32(0.5)
-# Notes per step of `precompute_round` and of a prediction.
-_STEP_LENGTH: Final = 64
+# Notes per step of `precompute_round`, for whose end an opening round waits, and per step of a prediction.
+_PRECOMPUTATION_STEP_LENGTH: Final = 24
+_PREDICTION_STEP_LENGTH: Final = 64
 # It separates the exported personal tensors from those of the built-in model.
 _PERSONAL_PREFIX: Final = "transformer."
 
@@ -75,6 +77,9 @@ class TrainingNotes(NamedTuple):
     parsed: Notes
     # What the encoder reads.
     texts: Sequence[str]
+
+    def select_texts(self, rows: Indices) -> list[str]:
+        return [self.texts[row] for row in rows.tolist()]
 
     def limit_rows(self, rows: Indices, max_count: int, min_count: int) -> Indices:
         """Return the first `max_count` of `rows`, or as few as `min_count` if they are long notes."""
@@ -97,6 +102,12 @@ class TransformerBatch:
         return self.routed.ignored_cells
 
 
+def _split_texts(texts: Sequence[str]) -> list[Sequence[str]]:
+    """Texts of similar length share a step, and so need little padding."""
+    ordered, length = sorted(texts, key=len), _PRECOMPUTATION_STEP_LENGTH
+    return [ordered[start : start + length] for start in range(0, len(ordered), length)]
+
+
 class TransformerTrainer(SamplingTrainer):
     def __init__(self, spec: ModelSpec, clinic: str, composer: WeightComposer) -> None:
         self._spec, self._clinic, self._composer = spec, clinic, composer
@@ -107,6 +118,9 @@ class TransformerTrainer(SamplingTrainer):
         self._builtin = BuiltinTrainer(builtin_spec, clinic, self._input_options)
         self._uses_bfloat16 = options.bfloat16 and has_bfloat16_instructions()
         self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
+        self._features = FeatureCache(composer, self._activations, self._uses_bfloat16)
+        # Whether the last personal fit used estimated features, which `precompute_round` replaces.
+        self.has_provisional_fit = False
         self._training = LocalTraining(spec, composer, self._uses_bfloat16)
         self._personal = personal.create_zero_parts(*spec.expert_shapes[HEAD_WEIGHT])
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
@@ -129,13 +143,20 @@ class TransformerTrainer(SamplingTrainer):
     def precompute_round(
         self, notes: TrainingNotes, round_number: int, shared: Tensors, load_expert: ExpertLoader
     ) -> Iterator[None]:
-        for rows in (
-            self._select_rows(notes, round_number, shared, GENERAL_EXPERT),
-            self._select_personal_rows(notes),
-        ):
-            for start in range(0, len(rows), _STEP_LENGTH):
-                self._load_states(notes, rows[start : start + _STEP_LENGTH])
+        """Only what a round does not train is computed: the lower layers' output, and the heads' inputs."""
+        (successor := self.copy_trainer()).adopt_sample(notes)
+        selected = successor._list_rows(round_number, shared, successor.select_experts(round_number, shared))
+        general, head_rows = load_expert(GENERAL_EXPERT), [self._select_personal_rows(notes)]
+        for expert, rows in selected.items():
+            if expert in list_common_experts(shared)[1:]:
+                head_rows.append(rows)
+            for texts in _split_texts(notes.select_texts(rows)):
                 yield
+                self._activations.load_states(texts)
+        texts = notes.select_texts(np.unique(np.concatenate(head_rows)))
+        for part in _split_texts(self._features.list_inexact_texts(texts, general)):
+            yield
+            self._features.compute_features(part, general)
 
     def adopt_sample(self, notes: TrainingNotes) -> None:
         self._builtin.adopt_sample(notes.parsed)
@@ -156,7 +177,7 @@ class TransformerTrainer(SamplingTrainer):
         return self._builtin.list_incompatible_columns(shared)
 
     def _load_states(self, notes: TrainingNotes, rows: Indices) -> list[States]:
-        return self._activations.load_states([notes.texts[row] for row in rows])
+        return self._activations.load_states(notes.select_texts(rows))
 
     def _create_generator(self, *key: object) -> np.random.Generator:
         return create_generator(self._spec.seed, self._clinic, *key)
@@ -280,10 +301,14 @@ class TransformerTrainer(SamplingTrainer):
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._common_experts = {expert: load_expert(expert) for expert in list_common_experts(shared)}
         self._builtin.list_incompatible_columns(shared)
+        self.has_provisional_fit = False
         if self._options.personalise and len(rows := self._select_personal_rows(self._notes)):
             parsed = self._notes.parsed
             logits, features = self._compute_training_logits(rows, shared, load_expert)
-            routes = parsed.get_routed(shared).routes[rows]
+            routes, texts = parsed.get_routed(shared).routes[rows], self._notes.select_texts(rows)
+            self.has_provisional_fit = bool(
+                self._features.list_inexact_texts(texts, load_expert(GENERAL_EXPERT))
+            )
             self._personal = personal.fit_parts(
                 logits, features, routes, parsed.labels[rows], is_ordered(shared)
             )
@@ -291,11 +316,12 @@ class TransformerTrainer(SamplingTrainer):
     def _compute_training_logits(
         self, rows: Indices, shared: Tensors, load_expert: ExpertLoader
     ) -> tuple[Vector, Vector]:
-        routed, states = self._notes.parsed.get_routed(shared), self._load_states(self._notes, rows)
+        """Return the logits and the centred features, without the routed experts' changes of the layers."""
+        routed, texts = self._notes.parsed.get_routed(shared), self._notes.select_texts(rows)
+        features = self._features.load_features(texts, load_expert(GENERAL_EXPERT))
+        features -= shared[initial_head.FEATURE_MEAN]
         design = create_design(routed, rows, shared)
-        return forward.compute_logits(
-            self._composer, states, design, routed.routes[rows], shared, load_expert, self._uses_bfloat16
-        )
+        return forward.compute_logits(features, design, routed.routes[rows], shared, load_expert), features
 
     # Matching
 
@@ -336,15 +362,12 @@ class TransformerTrainer(SamplingTrainer):
             self._common_experts and len(rows := self._notes.limit_rows(rows, _MAX_PERSONAL_NOTE_COUNT, 1))
         ):
             return HeldOutScore(0, 0.0)
-        logits, _ = forward.compute_logits(
-            self._composer,
-            self._load_states(self._notes, rows),
-            create_design(parsed.get_routed(shared), rows, shared),
-            np.where(routes[rows] == expert, expert, GENERAL_EXPERT),
-            shared,
-            (self._common_experts | {expert: weights}).__getitem__,
-            self._uses_bfloat16,
-        )
+        experts, states = self._common_experts | {expert: weights}, self._load_states(self._notes, rows)
+        routes = np.where(routes[rows] == expert, expert, GENERAL_EXPERT)
+        features = self._composer.compute_features(states, routes, experts, self._uses_bfloat16)
+        features -= shared[initial_head.FEATURE_MEAN]
+        design = create_design(parsed.get_routed(shared), rows, shared)
+        logits = forward.compute_logits(features, design, routes, shared, experts.__getitem__)
         return HeldOutScore(len(rows), float(compute_losses(logits, parsed.labels[rows]).sum()))
 
     # Prediction
@@ -361,13 +384,13 @@ class TransformerTrainer(SamplingTrainer):
         encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
         probabilities = np.empty((len(routes), len(self._spec.labels)), np.float32)
         order = np.argsort(routes, kind="stable")
-        for start in range(0, len(order), _STEP_LENGTH):
-            rows = order[start : start + _STEP_LENGTH]
+        for start in range(0, len(order), _PREDICTION_STEP_LENGTH):
+            rows = order[start : start + _PREDICTION_STEP_LENGTH]
             states = encoder.compute_states(encoder.tokenize_texts([batch.texts[row] for row in rows]), False)
+            features = self._composer.compute_features(states, routes[rows], experts, False)
+            features -= shared[initial_head.FEATURE_MEAN]
             design = create_design(batch.routed, rows, shared)
-            logits, features = forward.compute_logits(
-                self._composer, states, design, routes[rows], shared, experts.__getitem__, False
-            )
+            logits = forward.compute_logits(features, design, routes[rows], shared, experts.__getitem__)
             probabilities[rows] = compute_probabilities(
                 parts.correct_logits(logits, features, routes[rows])
             ).T

@@ -1,9 +1,10 @@
 """Adds experts, which are changes, to the encoder's pretrained upper layers."""
 
+import itertools
 import threading
 from collections import OrderedDict
 from collections.abc import Mapping, Sequence
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 import torch
@@ -13,7 +14,7 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.protocol import Vector
-from peermoe.model.transformer.encoder import Encoder, FactorLists, LayerWeights, States
+from peermoe.model.transformer.encoder import Encoder, FactorPairs, LayerWeights, States
 
 # A matrix may be a FactoredMatrix, whose initial weights are zero.
 Expert = Mapping[str, Any]
@@ -37,17 +38,25 @@ def _add_change(parameter: Tensor, change: Vector | Factors) -> Tensor:
     return torch.from_numpy(parameter.numpy() + change)
 
 
-def _stack_factors(experts: Sequence[FactorLists]) -> FactorLists:
-    """Each of `experts` has at most one product for a matrix. Zeros pad them to equal ranks."""
+def _stack_factors(experts: Sequence[FactorPairs]) -> FactorPairs:
+    """Zeros pad the factors to equal ranks."""
     stacked = {}
-    for name in {name for factors in experts for name, pairs in factors.items() if pairs}:
-        pairs = {index: pair for index, factors in enumerate(experts) for pair in factors.get(name, ())}
-        left, right = max(pairs.values(), key=lambda pair: len(pair[1]))
-        lefts, rights = (torch.zeros(len(experts), *factor.shape) for factor in (left, right))
+    for name in {name for factors in experts for name in factors}:
+        pairs = {index: factors[name] for index, factors in enumerate(experts) if name in factors}
+        left, right = max(pairs.values(), key=lambda pair: pair[1].shape[1])
+        lefts, rights = (torch.zeros(len(experts), *factor.shape[1:]) for factor in (left, right))
         for index, (left, right) in pairs.items():
-            lefts[index, :, : len(right)], rights[index, : len(right)] = left, right
-        stacked[name] = [(lefts, rights)]
+            lefts[index, :, : right.shape[1]], rights[index, : right.shape[1]] = left[0], right[0]
+        stacked[name] = lefts, rights
     return stacked
+
+
+class _Version(NamedTuple):
+    # The reference keeps its `id` in use.
+    general: Expert
+    number: int
+    # With float32 (False) and with bfloat16 (True) matrices.
+    parameters: dict[bool, dict[str, Tensor]]
 
 
 class WeightComposer:
@@ -56,19 +65,25 @@ class WeightComposer:
     def __init__(self, encoder: Encoder) -> None:
         self.encoder = encoder
         self._lock = threading.Lock()
-        # The expert, which keeps its `id` in use, and the parameters with float32 and with bfloat16 matrices.
-        self._versions: OrderedDict[int, tuple[Expert, dict[bool, dict[str, Tensor]]]] = OrderedDict()
+        self._versions: OrderedDict[int, _Version] = OrderedDict()
+        self._numbers = itertools.count()
+
+    def get_version_number(self, general: Expert) -> int:
+        """Equal numbers mean equal weights, and a later version has a higher one."""
+        return self._get_version(general, False).number
 
     def compose_weights(self, general: Expert, routed: Expert | None, uses_bfloat16: bool) -> LayerWeights:
-        parameters, factors = dict(self._get_general(general, uses_bfloat16)), {}
+        parameters, factors = dict(self._get_version(general, uses_bfloat16).parameters[uses_bfloat16]), {}
         for name in parameters if routed else ():
             assert routed
             change = read_change(routed[name])
             if isinstance(change, Factors):
-                pair = torch.from_numpy(change.left), torch.from_numpy(change.right)
-                factors[name] = [pair] if len(change.right) else []
+                if len(change.right):
+                    factors[name] = torch.from_numpy(change.left[None]), torch.from_numpy(change.right[None])
             elif change.any():
-                parameters[name] = _add_change(self._get_general(general, False)[name], change)
+                parameters[name] = _add_change(
+                    self._get_version(general, False).parameters[False][name], change
+                )
         return LayerWeights(parameters, factors, uses_bfloat16)
 
     @torch.no_grad()
@@ -100,19 +115,19 @@ class WeightComposer:
             )
         return features
 
-    def _get_general(self, general: Expert, uses_bfloat16: bool) -> dict[str, Tensor]:
+    def _get_version(self, general: Expert, uses_bfloat16: bool) -> _Version:
         with self._lock:
             if id(general) not in self._versions:
                 pretrained = self.encoder.parameters
                 summed = {
                     name: _add_change(pretrained[name], read_change(general[name])) for name in pretrained
                 }
-                self._versions[id(general)] = general, {False: summed}
+                self._versions[id(general)] = _Version(general, next(self._numbers), {False: summed})
             self._versions.move_to_end(id(general))
             if len(self._versions) > _CACHED_VERSION_COUNT:
                 self._versions.popitem(last=False)
-            variants = self._versions[id(general)][1]
+            variants = self._versions[id(general)].parameters
             if uses_bfloat16 not in variants:
                 matrices = {name: variants[False][name].bfloat16() for name in self.encoder.matrix_names}
                 variants[True] = variants[False] | matrices
-            return variants[uses_bfloat16]
+            return self._versions[id(general)]
