@@ -19,6 +19,7 @@ from peermoe.ledger.batch import Batch, replay_batches
 from peermoe.ledger.delta_history import NumberedRecords as NumberedRecords
 from peermoe.ledger.delta_history import list_lookup_keys
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
+from peermoe.ledger.models import get_founding_record
 from peermoe.ledger.records import ContributionSaved, EpochStarted, Record, VersionCommitted
 from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.ledger.stored_copy import ARCHIVE_NAME
@@ -60,7 +61,8 @@ class Archive:
             else []
         )
         # The records are compared, because their encoding differs between releases and compressor builds.
-        if self._tail and replay_batches(self._tail[:1]).genesis != replay_batches([genesis]).genesis:
+        stored = get_founding_record(replay_batches(self._tail[:1] or [genesis]).genesis)
+        if stored != replay_batches([genesis]).genesis:
             raise InputError(f"{self._path} belongs to another network than the configured genesis file")
         self._worker = environment.create_worker("archive")
         # Called with each batch as soon as this node knows that it is committed.

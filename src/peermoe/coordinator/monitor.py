@@ -24,7 +24,6 @@ _MAX_DESTROYED_COUNT = 10
 class Monitor:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
-        self._exchange_bytes = 2 * ModelLayout(service.genesis.model).model_bytes
         self._server_bytes, self._server_bytes_valid_until = 0, 0.0
 
     def _read_server_bytes(self) -> int:
@@ -140,7 +139,7 @@ class Monitor:
             destroyed=view.list_destroyed()[:_MAX_DESTROYED_COUNT],
             ledger_loss=describe_loss(loss) if (loss := state.losses.unaccepted) else "",
             retention_limit=state.retention_limit,
-            full_model_exchange_bytes=view.clinic_count * self._exchange_bytes,
+            full_model_exchange_bytes=view.clinic_count * 2 * ModelLayout(state.genesis.model).model_bytes,
             allowance_bytes=view.allowance_bytes,
             allowance_period_s=view.period_s,
             token_wait_s=round(service.limiter.estimate_wait_s(), 3),

@@ -36,6 +36,7 @@ from peermoe.ledger.records import (
     RoundOpened,
     VersionCommitted,
 )
+from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
 from peermoe.protocol.byte_limits import count_lease_probes, create_allowance, estimate_period_s
@@ -64,6 +65,10 @@ _FIRST_EPOCH_SEQUENCE = 2
 # The confirmation of a read at each witness, and also at each holder.
 _LEDGER_READ_BYTES, _STATUS_READ_BYTES = 400, 760
 UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witnesses; ask again later"
+
+
+class _ModelReplacedError(Exception):
+    """Ends the core and the sessions once the record is committed. New ones continue the same epoch."""
 
 
 class CoordinatorService:
@@ -221,8 +226,10 @@ class CoordinatorService:
         self._checkpoint_setting.set_authoritative(False)
 
     async def _run_epochs(self) -> None:
+        state = None
         while True:
-            state = await self.ledger.start_epoch()
+            state = state or await self.ledger.start_epoch()
+            self._adopt_model(state.genesis)
             logger.info("epoch %d starts at sequence %d", state.epoch, state.sequence)
             now = self._loop.time()
             wall_clock_offset = self._environment.get_wall_time() - now
@@ -263,12 +270,23 @@ class CoordinatorService:
             try:
                 with contextlib.suppress(FencedError):
                     await epoch_tasks.stopped
+                state = None
+            except _ModelReplacedError:
+                logger.info("the model is replaced at sequence %d", view.state.sequence)
+                continue
             finally:
                 self._epoch = self.commit_started_at = None
                 self.limiter.close_round()
                 await epoch_tasks.cancel_tasks()
                 self._clinic_links.end_epoch()
-            logger.warning("epoch %d has ended, because a witness has promised a higher one", state.epoch)
+            logger.warning(
+                "epoch %d has ended, because a witness has promised a higher one", view.state.epoch
+            )
+
+    def _adopt_model(self, genesis: NetworkCreated) -> None:
+        if genesis.earlier_models:
+            self._matcher = create_matcher(self.config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
+            self.limiter.set_allowance(create_allowance(genesis, self.limiter.period_s))
 
     async def _stop_when_fenced(self, epoch_tasks: TaskOwner) -> None:
         await self.ledger.wait_until_fenced()
@@ -288,7 +306,7 @@ class CoordinatorService:
         if state.round and self.limiter.is_refill_slow:
             # Frequent probes at the start of each epoch would take the tokens of the next reconnection.
             opened_at -= max(self._environment.get_wall_time() - state.round.opened_at, 0)
-        probe_count = count_lease_probes(self.genesis)
+        probe_count = count_lease_probes(state.genesis)
         while True:
             if state.round_number != round_number:
                 round_number, opened_at = state.round_number, self._loop.time()
@@ -304,7 +322,7 @@ class CoordinatorService:
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
 
     async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
-        superseded_at, view, allows_repair = None, core.view, True
+        superseded_at, view, allows_repair, genesis = None, core.view, True, core.view.state.genesis
         reconnected_at = self._loop.time() + 2 * self.limiter.reconnection_s
         while await core.has_input.wait():
             core.has_input.clear()
@@ -355,6 +373,8 @@ class CoordinatorService:
                 epoch_tasks.stop_node()
             pause_s = _compute_flush_pause(view, self.limiter.is_depleted)
             await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
+            if view.state.genesis is not genesis and progress.sequence == view.state.sequence:
+                raise _ModelReplacedError
 
     async def _commit_records(self, view: CoreView, records: list[Record]) -> None:
         _reach_record_points(records, "coordinator.before_save_commit", "coordinator.before_version_commit")

@@ -17,6 +17,7 @@ from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
 from peermoe.errors import RefusalError
+from peermoe.ledger.models import compute_models_digest
 from peermoe.ledger.promotions import Promotion
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol import control, link
@@ -64,6 +65,8 @@ class Sessions:
         self._limiter = limiter
         self._compute_urgent_probes = lru_cache(1)(partial(compute_urgent_probes, core.view.state.genesis))
         self._core = core
+        self._tasks = tasks
+        self._models_digest = compute_models_digest(core.view.state.genesis)
         self._detector = endpoint.detector
         self._wait_for_commit = wait_for_commit
         self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
@@ -119,6 +122,9 @@ class Sessions:
 
     def handle_hello(self, connection: Connection, body: bytes) -> None:
         short = msgspec.msgpack.decode(body, type=ShortHello)
+        if short.hello.models_digest != self._models_digest:
+            self._tasks.start_task(self._send_model(connection))
+            return
         self._expand_hello(connection, HelloExpansion(short, self._core.view.list_version_digests))
 
     def handle_digests(self, connection: Connection, body: bytes) -> None:
@@ -190,6 +196,14 @@ class Sessions:
         ):
             return answer
         raise RefusalError("catching_up", f"the promotion of release {request.release} has been replaced")
+
+    async def _send_model(self, connection: Connection) -> None:
+        message = self._core.view.describe_model(connection.identity.name)
+        try:
+            await self._wait_for_commit()
+            connection.send_notification(link.CompressedFrame(link.compress_frame([message])))
+        except RefusalError:
+            connection.abort()
 
     async def _answer_after_commit(self, answer: msgspec.Struct) -> msgspec.Struct:
         await self._wait_for_commit()

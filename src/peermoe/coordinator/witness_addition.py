@@ -40,6 +40,7 @@ async def add_witnesses(
         elif names := state.membership.choose_additions(
             list_ready_witnesses(ledger), state.domains.get_witness_domain
         ):
-            core.send_event(EnrolmentDecided([WitnessesJoining(names=tuple(names))]))
-            continue
+            with contextlib.suppress(RefusalError):
+                core.send_event(EnrolmentDecided([WitnessesJoining(names=tuple(names))]))
+                continue
         await asyncio.sleep(POLL_S)

@@ -69,7 +69,7 @@ def list_public_blobs(state: LedgerState, expert: int) -> list[LiveBlob]:
     versions += [(key, item) for key in lineages for item in reversed(state.list_retained_versions(key))]
     versions += [(expert, item) for item in state.releases.versions.get(expert, {}).values()]
     for index, (lineage, version) in enumerate(versions):
-        for digest in version.list_blobs() if version.number or not state.genesis.model.seeded else ():
+        for digest in () if state.is_seeded(version) else version.list_blobs():
             if digest not in blobs:
                 blobs[digest] = describe_blob(state, lineage, digest, version)
                 blobs[digest].is_merge_input = index < len(lineages)

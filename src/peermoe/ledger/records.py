@@ -69,6 +69,12 @@ class OperatorRecord(_Record, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, actor=actor, time=time, reason=reason)
 
 
+class ModelDescription(msgspec.Struct, frozen=True):
+    spec: ModelSpec
+    # expert (or SHARED) -> digest of its untrained weights
+    initial_digests: dict[int, str]
+
+
 class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     """The genesis record. Every node has a copy beside its configuration."""
 
@@ -87,11 +93,25 @@ class NetworkCreated(_Record, frozen=True, kw_only=True, tag="network_created"):
     allowance_share: float = 0.1
     # Unset, it is not encoded, and leaves the hash of an earlier release's record unchanged.
     masking: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set once `ModelReplaced` has changed `model` and `initial_digests`, so never in the first batch: the
+    # founding model, and then those of the releases. See `models.py`.
+    earlier_models: tuple[ModelDescription, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_masked(self) -> bool:
         """Whether trainers mask their contributions. Dense encodings have no integers to mask."""
         return self.masking is not False and self.encoding == LOW_RANK
+
+
+class ModelReplaced(OperatorRecord, frozen=True, kw_only=True, tag="model_replaced"):
+    """Each lineage whose weights change with it gets a `VersionRolledBack` in the same batch."""
+
+    model: ModelDescription
+    round: int
+    # How it differs from the previous model, for the trail of actions.
+    changes: tuple[str, ...]
+    # Set by a rollback to a release of another model.
+    release: str | None = None
 
 
 class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
@@ -420,6 +440,8 @@ class VersionRolledBack(OperatorRecord, frozen=True, kw_only=True, tag="version_
     replaces_lost_head: bool = False
     # Set by a rollback to a round, since 0.3.0.
     target_round: int | None = None
+    # True after a `ModelReplaced`. Without `release`, the weights are the parent's, converted to that model.
+    replaces_model: bool = False
 
 
 class RetentionChanged(_Record, frozen=True, kw_only=True, tag="retention_changed"):
@@ -516,6 +538,7 @@ class PromotionAdopted(_Record, frozen=True, kw_only=True, tag="promotion_adopte
 
 Record = (
     NetworkCreated
+    | ModelReplaced
     | EpochStarted
     | RecordsLost
     | LossAccepted

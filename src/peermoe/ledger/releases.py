@@ -3,6 +3,7 @@
 import msgspec
 
 from peermoe.blobs.merge_rule import NormHistory
+from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.ledger.records import BlobDigestMixin
 
 
@@ -34,6 +35,7 @@ class Release(msgspec.Struct, frozen=True):
     created_at: float
     is_daily: bool
     lineages: list[ReleasedLineage]
+    model_id: str = FOUNDING_MODEL_ID
 
     def find_digest(self, expert: int, clinic: str) -> str | None:
         """Return that of the cohort which `clinic` was in."""

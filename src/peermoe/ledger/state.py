@@ -10,7 +10,7 @@ import msgspec
 from peermoe.blobs import merge_rule
 from peermoe.blobs.codec import LOW_RANK
 from peermoe.errors import RefusalError
-from peermoe.ledger import records, seals
+from peermoe.ledger import models, records, seals
 from peermoe.ledger.api_tokens import TokenIndex
 from peermoe.ledger.blobs import BlobTable, Remainder
 from peermoe.ledger.deltas import DeltaIndex
@@ -94,6 +94,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         "claim_cutoffs_ms",
     )
 
+    # With the current model. `ModelReplaced` assigns a new object.
     genesis: records.NetworkCreated
     sequence: int = 1
     epoch: int = 0
@@ -262,6 +263,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
     def are_heads_available(self) -> bool:
         """False while initial weights that no clinic can compute from the seed have no holders."""
         return self.genesis.model.seeded or all(self.get_head(lineage).holders for lineage in self.lineages)
+
+    def is_seeded(self, version: Version | ReleasedVersion) -> bool:
+        """Whether it needs no holder. Only the founding model has a version 0."""
+        return not version.number and models.get_founding_model(self.genesis).spec.seeded
 
     def is_promoted(self, release: str) -> bool:
         return self.promotions.is_promoted(release, self.list_enrolled_clinics())
@@ -464,6 +469,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 self._record_loss(record)
             case records.LossAccepted():
                 self.losses.unaccepted = None
+            case records.ModelReplaced():
+                is_same = record.model.initial_digests.keys() == self.genesis.initial_digests.keys()
+                _check_rule(is_same and not self.is_round_open, "other experts, or an open round", record)
+                model_ids = {release.model_id for release in self.releases.by_name.values()}
+                self.genesis = models.prune_models(models.set_model(self.genesis, record.model), model_ids)
             case records.NetworkCreated():
                 _check_rule(False, "the network already exists", record)
         self.sequence += 1
@@ -673,6 +683,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
             if record.release in self.releases.by_name
             else self.find_retained_version(record.lineage, record.restored_version)
         )
+        if record.replaces_model and record.release is None:
+            _check_rule(not chain.pending, "a conversion would strand a saved contribution", record)
+            target = ReleasedVersion(parent.number, record.digest, (), norm_history=merge_rule.NO_HISTORY)
         if target is None or (target.number, target.digest) != (record.restored_version, record.digest):
             _reject_record("the version is not retained", record)
         retired = set() if record.replaces_lost_head else chain.pending.keys()
@@ -683,6 +696,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
             chain.pending.clear()
             chain.batches.clear()
             chain.min_base_version = record.version
+        if record.replaces_model:
+            # Neither a rollback to a round nor a lost head may restore weights of the previous model.
+            chain.ancestry = []
         if norm_history := target.norm_history or record.norm_history:
             chain.norm_history = norm_history
         elif target.number == 0 and self.legacy.is_upgraded:
@@ -813,7 +829,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 head.generation,
             )
         self.releases.by_name[record.name] = Release(
-            record.round, record.created_at, record.is_daily, lineages
+            record.round, record.created_at, record.is_daily, lineages, models.compute_model_id(self.genesis)
         )
 
     def _adopt_promotion(self, record: records.PromotionAdopted) -> None:

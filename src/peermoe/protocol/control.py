@@ -17,7 +17,7 @@ from peermoe.config import Address, DomainName, Role
 from peermoe.data.exports import ExportProblem
 from peermoe.ledger.losses import Evidence, ReportedNumber
 from peermoe.ledger.promotions import Adoption, Promotion
-from peermoe.ledger.records import BlobDigestMixin, Masking
+from peermoe.ledger.records import BlobDigestMixin, Masking, ModelDescription, NetworkCreated
 from peermoe.masking.norms import Sketch
 from peermoe.masking.primitives import PublicKey
 from peermoe.masking.shared_parts import Envelope, SumTerms
@@ -91,6 +91,8 @@ class Hello(_Message, frozen=True):
     capacity_bytes: Annotated[float, Meta(gt=0)] | None = None
     role: Role = "clinic"
     witness: ShortText | None = None
+    # See `compute_models_digest`. If the ledger's differs, the answer is `AdoptModel`.
+    models_digest: ShortText = ""
 
 
 class Lost(_Message, frozen=True):
@@ -339,6 +341,7 @@ class ReleaseContents(msgspec.Struct, frozen=True, array_like=True):
     release_names: list[str]
     # Their `created_at`, which distinguishes a release from a deleted one of its name. 0.2.0 sends none.
     creation_times: list[float] = []
+    model_id: str = ""
 
 
 class EvaluateRelease(_Message, frozen=True):
@@ -350,6 +353,34 @@ class EvaluateRelease(_Message, frozen=True):
 
 class CompareRelease(EvaluateRelease, frozen=True):
     """A call, answered with the `PairedCounts` against the approved model that the clinic serves."""
+
+
+class AdoptModel(_Message, frozen=True):
+    """Instead of a `Welcome`. The clinic rebuilds its parts for this model, and sends a new `Hello`."""
+
+    genesis: NetworkCreated
+    approval: Approval | None
+
+
+class CheckModel(_Message, frozen=True):
+    """A call that is refused if the clinic lacks the model's code or a column."""
+
+    model: ModelDescription
+
+
+class ConvertVersions(_Message, frozen=True):
+    """A call, answered with a `list[Conversion]` once the clinic holds the weights for `model`."""
+
+    model: ModelDescription
+    heads: list["Head"]
+    # If false, each result is the model's initial weights.
+    keeps_weights: bool
+
+
+class Conversion(msgspec.Struct, frozen=True, array_like=True):
+    lineage: int
+    # Its `version` is that of the converted head.
+    blob: ReleaseBlob
 
 
 class Welcome(_Message, frozen=True):
@@ -623,4 +654,5 @@ CoordinatorMessage = (
     | RoundClosing
     | Prefetch
     | Approval
+    | AdoptModel
 )

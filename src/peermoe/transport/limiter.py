@@ -152,6 +152,13 @@ class ByteLimiter:
             self._set_allowance(self.allowance._replace(period_s=period_s))
             self._schedule_dispatch()
 
+    def set_allowance(self, allowance: Allowance) -> None:
+        """Call when the model is replaced."""
+        self._refill_tokens()
+        self._set_allowance(allowance._replace(bucket_scale=self.allowance.bucket_scale))
+        self._level = min(self._level, self._capacity)
+        self._schedule_dispatch()
+
     def set_fleet_size(self, clinic_count: int, coordinator_count: int, storage_count: int = 0) -> None:
         self._storage_count = storage_count
         self._clinic_count, self._coordinator_count = max(clinic_count, 1), coordinator_count

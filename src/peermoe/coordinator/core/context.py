@@ -1,5 +1,7 @@
 """The state that the coordinator's rules share."""
 
+import math
+
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.coordinator.core.authors import AuthorAdmission
 from peermoe.coordinator.core.fleet import Fleet
@@ -28,3 +30,5 @@ class Context:
         self.required_numbers: dict[int, int] = {}
         # release -> when a rollback to it last had to wait
         self.rollback_times: dict[str, float] = {}
+        # Until then, a replacement of the model waits for the saved contributions' merges.
+        self.draining_until = -math.inf

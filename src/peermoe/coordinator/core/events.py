@@ -6,10 +6,10 @@ import msgspec
 
 from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.core.outbox import Output
-from peermoe.ledger.records import ContributionSaved, Record
+from peermoe.ledger.records import ContributionSaved, ModelDescription, Record
 from peermoe.ledger.saved_counts import SavedCounts
 from peermoe.matching.protocol import Cohorts, MatchReport, Move, Split
-from peermoe.protocol.control import ClinicMessage, Hello, SharedOffer
+from peermoe.protocol.control import ClinicMessage, Conversion, ConvertVersions, Hello, SharedOffer
 from peermoe.protocol.reports import RoundResult
 from peermoe.transport.endpoint import Peer
 
@@ -184,6 +184,16 @@ class RollbackRequested(_Item, frozen=True):
     norm_histories: dict[tuple[int, int], NormHistory] = {}
     # The clinics that have answered since the request began. With None, every lease is trusted.
     confirmed: frozenset[str] | None = None
+    # The answers to `RequestConversions`.
+    conversions: Sequence[Conversion] = ()
+
+
+class ReplacementRequested(_Item, frozen=True):
+    """It is repeated like `RollbackRequested`. Meanwhile, rounds open only to merge saved contributions."""
+
+    model: ModelDescription
+    delay_s: float = 0.0
+    conversions: Sequence[Conversion] = ()
 
 
 class Attributed(_Item, frozen=True):
@@ -203,6 +213,7 @@ OperatorEvent = (
     | ReleaseDeletionRequested
     | PromotionRequested
     | RollbackRequested
+    | ReplacementRequested
 )
 Event = (
     SessionOpened
@@ -278,6 +289,13 @@ class ConfirmHolders(_Item, frozen=True):
     groups: frozenset[tuple[str, ...]] = frozenset()
 
 
+class RequestConversions(_Item, frozen=True):
+    """A change of the model waits until two of `clinics` have answered `call`, preferably the first ones."""
+
+    call: ConvertVersions
+    clinics: Sequence[str]
+
+
 class VerifyCopies(_Item, frozen=True):
     """`holder` is to read and hash these blobs, which the departing `clinic` holds too."""
 
@@ -299,6 +317,7 @@ Effect = (
     | CollectSharedUpdate
     | PlaceSharedWeights
     | ConfirmHolders
+    | RequestConversions
     | VerifyCopies
     | Recorded
 )

@@ -3,7 +3,15 @@
 from collections.abc import Iterable, Sequence
 
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core import connections, departures, events, promotions, releases, rollbacks
+from peermoe.coordinator.core import (
+    connections,
+    departures,
+    events,
+    promotions,
+    releases,
+    replacements,
+    rollbacks,
+)
 from peermoe.coordinator.core.capacity import update_retention
 from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, require_numbers
 from peermoe.coordinator.core.context import Context
@@ -53,6 +61,7 @@ class CoordinatorMachine:
         """`now` is a monotonic time; adding `wall_clock_offset` to it gives Unix time."""
         self._context = Context(state, now)
         self._state = state
+        self._genesis = state.genesis
         self._fleet = self._context.fleet
         self._minimum_clinic_count = config.minimum_clinics
         self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset, has_taken_over)
@@ -80,6 +89,8 @@ class CoordinatorMachine:
     def step(self, event: events.Event, now: float) -> Sequence[events.Effect]:
         """Raises RefusalError for a request that is refused, or a message that no correct clinic sends. The
         effects of a frame's earlier messages are then returned by the next step."""
+        if self._state.genesis is not self._genesis:
+            return replacements.step_replaced_core(self._context, event)
         self._set_time(now)
         match event:
             case events.MessagesReceived(clinic, messages):
@@ -207,17 +218,24 @@ class CoordinatorMachine:
                 promotions.promote_release(context, name, clinics, self.view.find_lost_releases(), is_forced)
             case events.RollbackRequested(target, delay_s, histories, confirmed):
                 repairer = self._repairer
+                result: object
                 if isinstance(target, int):
                     result = rollbacks.roll_back_model(context, repairer, target, histories, confirmed)
                 else:
-                    result = rollbacks.roll_back_to_release(context, repairer, target, histories, confirmed)
-                if isinstance(result, events.ConfirmHolders):
+                    result = rollbacks.roll_back_to_release(
+                        context, repairer, target, histories, confirmed, event.conversions
+                    )
+                if isinstance(result, events.ConfirmHolders | events.RequestConversions):
                     self._effects.append(result)
                 if not isinstance(result, list):
                     # Further rounds could move the target out of the retention window, or never leave a gap.
                     self._scheduler.delay_rounds(delay_s)
                     return False
                 self._scheduler.finish_rollback()
+            case events.ReplacementRequested():
+                self._scheduler.delay_rounds(event.delay_s)
+                self._effects += replacements.replace_model(context, event, self._scheduler.get_wall_time())
+                return self._state.genesis is not self._genesis
         return True
 
     def _connect_clinic(self, name: str, key: str, hello: control.Hello, has_foreign_state: bool) -> None:

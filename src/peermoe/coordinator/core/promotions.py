@@ -91,7 +91,8 @@ def describe_release(context: Context, name: str, clinic: str) -> ReleaseContent
         )
         holders[expert] = tuple(context.fleet.list_peers(filter(context.fleet.is_live, names))[:3])
     releases = context.state.releases.by_name
-    return ReleaseContents(blobs, holders, list(releases), [item.created_at for item in releases.values()])
+    creation_times = [item.created_at for item in releases.values()]
+    return ReleaseContents(blobs, holders, list(releases), creation_times, release.model_id)
 
 
 def _send_approval(context: Context, clinic: str) -> None:

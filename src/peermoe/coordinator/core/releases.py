@@ -9,6 +9,7 @@ import numpy as np
 from peermoe.coordinator.core.context import Context
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.models import compute_model_id
 from peermoe.ledger.records import (
     DAILY_PREFIX,
     ReleaseCreated,
@@ -52,7 +53,8 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
         )
     if existing := state.releases.by_name.get(name):
         heads = {lineage: state.get_head(lineage).digest for lineage in state.lineages}
-        if heads != {item.lineage: item.digest for item in existing.lineages}:
+        is_same_model = existing.model_id == compute_model_id(state.genesis)
+        if not is_same_model or heads != {item.lineage: item.digest for item in existing.lineages}:
             raise RefusalError(
                 "name_in_use", f"release {name!r} already names the model of round {existing.round}"
             )
@@ -61,10 +63,10 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
     elif not state.are_heads_available():
         raise RefusalError("peers_unreachable", "the initial weights are not on two holders yet")
     else:
-        _append_release(context, name, wall_time, is_daily=False)
+        append_release(context, name, wall_time, is_daily=False)
 
 
-def _append_release(context: Context, name: str, wall_time: float, *, is_daily: bool) -> None:
+def append_release(context: Context, name: str, wall_time: float, *, is_daily: bool) -> None:
     """Releases share the entry of equal weights. Replacing it would release an earlier release's blobs."""
     state, kept_digests = context.state, set()
     for lineage, chain in state.lineages.items():
@@ -136,7 +138,7 @@ def rotate_checkpoints(
         len(list_expiring_checkpoints(state)) if keeps_count else 0,
     )
     if retention_days and (name := _choose_checkpoint_name(state, wall_time, recent_rounds)):
-        _append_release(context, name, wall_time, is_daily=True)
+        append_release(context, name, wall_time, is_daily=True)
     daily_names = list_expiring_checkpoints(state)
     for name in daily_names[: max(len(daily_names) - kept_count, 0)]:
         # The rollback may be waiting for this round to close.

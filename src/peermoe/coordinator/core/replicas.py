@@ -185,7 +185,7 @@ class ReplicaIndex:
         return not (self.find_reporters(blob) or any(self.iterate_serving_clinics(blob)))
 
     def is_version_lost(self, lineage: int, version: Version) -> bool:
-        if not version.number and self._state.genesis.model.seeded:
+        if self._state.is_seeded(version):
             return False
         return self.is_lost(describe_blob(self._state, lineage, version.blob_digest, version))
 

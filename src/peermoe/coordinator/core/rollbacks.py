@@ -9,9 +9,10 @@ from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 
 from peermoe.blobs.merge_rule import NormHistory
+from peermoe.coordinator.core import replacements
 from peermoe.coordinator.core.cohorts import move_clinics
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.events import ConfirmHolders
+from peermoe.coordinator.core.events import ConfirmHolders, RequestConversions
 from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
@@ -19,6 +20,7 @@ from peermoe.ledger.records import LineageClosed, LineageSplit, VersionRolledBac
 from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
 from peermoe.model.protocol import FROZEN
+from peermoe.protocol.control import Conversion
 
 _NormHistories = Mapping[tuple[int, int], NormHistory]
 
@@ -37,8 +39,8 @@ def roll_back_model(
     if round_number < state.min_rollback_round:
         raise RefusalError(
             "outside_retention",
-            f"a rollback to a release has changed the cohorts since round {round_number}; `peermoe release` "
-            "lists the checkpoints that can be restored",
+            f"a rollback to a release has changed the cohorts since round {round_number}, or the model was "
+            "replaced; `peermoe release` lists the checkpoints that can be restored",
         )
     if round_number in state.legacy.ambiguous_rounds:
         raise RefusalError(
@@ -86,13 +88,22 @@ def roll_back_to_release(
     name: str,
     norm_histories: _NormHistories,
     confirmed: frozenset[str] | None = None,
-) -> list[VersionRolledBack] | ConfirmHolders | None:
-    """Give every clinic the weights that it had in the release. Cohorts change only between rounds."""
+    conversions: Sequence[Conversion] = (),
+) -> list[VersionRolledBack] | ConfirmHolders | RequestConversions | None:
+    """Give every clinic the model that it had in the release. Cohorts change only between rounds."""
     state = context.state
-    items = [item for item in get_release(state, name).lineages if item.expert != FROZEN]
+    model = replacements.find_other_model(state, name)
+    items = [item for item in get_release(state, name).lineages if model or item.expert != FROZEN]
     members = _list_members(state, items)
     items = [item for item in items if item.lineage in state.lineages or members[item.lineage]]
     targets = {item.lineage: state.releases.versions[item.expert][item.digest] for item in items}
+    context.rollback_times[name] = context.fleet.now
+    if model and state.is_round_open:
+        return None
+    if model and (
+        call := replacements.substitute_seeded_versions(context, model, items, targets, conversions)
+    ):
+        return call
     holders = {
         item.lineage: repairer.gather_holders(
             item.expert, targets[item.lineage], context.fleet.isolated_names
@@ -106,15 +117,21 @@ def roll_back_to_release(
         for item in items
         for clinic in members[item.lineage]
     )
-    changes_cohorts = has_moves or bool(later)
-    context.rollback_times[name] = context.fleet.now
+    changes_cohorts = has_moves or bool(later or model)
     if not all(holders.values()) or (state.is_round_open and changes_cohorts):
         return None
     if request := _request_confirmation(holders, confirmed):
         return request
     context.rollback_times.pop(name, None)
+    if model:
+        replacements.record_replacement(context, model, name)
     restore_version = partial(
-        _restore_version, context, norm_histories, release=name, changes_cohorts=changes_cohorts
+        _restore_version,
+        context,
+        norm_histories,
+        release=name,
+        changes_cohorts=changes_cohorts,
+        replaces_model=bool(model),
     )
     records = []
     for item in items:
@@ -188,6 +205,7 @@ def _restore_version(
     changes_cohorts: bool = False,
     replaces_lost_head: bool = False,
     target_round: int | None = None,
+    replaces_model: bool = False,
 ) -> VersionRolledBack:
     state, chain = context.state, context.state.lineages[lineage]
     record = VersionRolledBack(
@@ -210,6 +228,7 @@ def _restore_version(
         prunes_repeats=not replaces_lost_head,
         replaces_lost_head=replaces_lost_head,
         target_round=target_round,
+        replaces_model=replaces_model,
         is_after_round=not state.is_round_open,
         norm_history=norm_histories.get((chain.expert, target.number)),
     )

@@ -150,6 +150,9 @@ class SaveTracker:
             holders = choose_masked_holders(fleet, keepers, pin.clinic) if is_protected else ()
         else:
             holders = fleet.domains.choose_holders(candidates, pin.clinic)
+        if declaration.is_external and fleet.now < self._context.draining_until:
+            # The author repeats its declaration. Otherwise API clients could keep a replacement waiting.
+            return
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return

@@ -319,7 +319,8 @@ class Scheduler:
         if self._state.is_paused:
             return "training is paused until `peermoe resume`"
         if self._fleet.now < self._delayed_until:
-            return "a rollback is in progress"
+            is_draining = self._fleet.now < self._context.draining_until and self._has_unmerged_work()
+            return "" if is_draining else "a rollback or a change of the model is in progress"
         if not self.has_training_left():
             is_due = self._fleet.now >= self._next_open_at
             if not (is_due and self._has_unmerged_work()):
@@ -377,7 +378,7 @@ class Scheduler:
                     round=self._state.round_number + 1,
                     opened_at=self.get_wall_time(),
                     run=self._config.run,
-                    training=self.has_training_left(),
+                    training=self.has_training_left() and self._fleet.now >= self._delayed_until,
                 )
             )
         record = self._state.round

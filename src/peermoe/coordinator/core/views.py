@@ -6,7 +6,7 @@ from typing import NamedTuple
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.cohorts import count_users, find_largest_lineages
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.promotions import describe_release
+from peermoe.coordinator.core.promotions import describe_approval, describe_release
 from peermoe.coordinator.core.releases import count_kept_checkpoints, get_release, list_expiring_checkpoints
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.scheduler import Scheduler
@@ -16,7 +16,7 @@ from peermoe.ledger.records import MAX_STALENESS, format_expert
 from peermoe.ledger.state import LedgerState
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.byte_limits import compute_clinic_allowance
-from peermoe.protocol.control import Health, ReleaseContents, SharedHeads
+from peermoe.protocol.control import AdoptModel, Health, ReleaseContents, SharedHeads
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, LineageView
 from peermoe.transport.endpoint import Peer
 
@@ -219,6 +219,9 @@ class CoreView:
 
     def check_release(self, name: str) -> None:
         get_release(self.state, name)
+
+    def describe_model(self, clinic: str) -> AdoptModel:
+        return AdoptModel(self.state.genesis, describe_approval(self.state, clinic))
 
     def describe_release(self, name: str, clinic: str) -> ReleaseContents:
         return describe_release(self._context, name, clinic)

@@ -1,0 +1,91 @@
+"""Decides which weights fit a replacing model, and moves them into its tensors."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from peermoe.model.builtin import spec as builtin
+from peermoe.model.builtin.column_statistics import TENSOR_PREFIX as COLUMN_PREFIX
+from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Vector
+from peermoe.model.transformer.options import MODEL_NAME as TRANSFORMER_MODEL
+
+# With another value, the same weight stands for another feature.
+FEATURE_OPTIONS: Final = ("bigrams", "stems", "numbers", "negation", "encoder_digest", "shared_initial_codes")
+_MAX_VALUE_LENGTH: Final = 200
+
+
+def keeps_weights(old: ModelSpec, new: ModelSpec) -> bool:
+    """Whether tensors of one name mean the same. The transformer contains the built-in model."""
+    if (old.name, new.name) == (builtin.MODEL_NAME, TRANSFORMER_MODEL):
+        new = msgspec.structs.replace(new, name=old.name, options=msgspec.structs.asdict(builtin.Options()))
+    is_same_input = all(old.options.get(name) == new.options.get(name) for name in FEATURE_OPTIONS)
+    if old.fingerprint and new.fingerprint:
+        is_same_input &= old.fingerprint.input_digest == new.fingerprint.input_digest
+    return is_same_input and (old.name, old.seed) == (new.name, new.seed)
+
+
+def keeps_encoding(old: ModelSpec, new: ModelSpec, expert: int) -> bool:
+    """Whether the expert's blobs mean the same under both, given equal initial weights."""
+    fields = {SHARED: ("shared_shapes", "columns", "declarations"), FROZEN: ("frozen_shapes",)}.get(
+        expert, ("expert_shapes", "exact_tensors", "update_rank", "ranks", "experts_per_round")
+    )
+    return keeps_weights(old, new) and all(
+        getattr(old, name) == getattr(new, name) for name in ("name", "labels", "seeded", *fields)
+    )
+
+
+def convert_tensors(old: ModelSpec, new: ModelSpec, tensors: Tensors, initial: Tensors) -> dict[str, Vector]:
+    """Return the new model's `initial` tensors, overwritten with those parts of `tensors` that fit.
+
+    The first axis is matched by name if it has a row for each label or for each structured column.
+    """
+    converted = {name: np.array(tensor) for name, tensor in initial.items()}
+    for name in converted.keys() & tensors.keys():
+        source, target = tensors[name], converted[name]
+        old_rows: Sequence[object] = old.labels
+        new_rows: Sequence[object] = new.labels
+        if name.startswith(COLUMN_PREFIX) and "word_vectors" in initial:
+            old_rows, new_rows = old.get_columns()[1:], new.get_columns()[1:]
+        if source.shape[1:] != target.shape[1:]:
+            continue
+        if (source.shape[:1], target.shape[:1]) == ((len(old_rows),), (len(new_rows),)):
+            for index, row in enumerate(new_rows):
+                if row in old_rows:
+                    target[index] = source[old_rows.index(row)]
+        elif source.shape == target.shape and (old.labels == new.labels or name != "terms"):
+            # The transformer's `terms` has its labels on a flattened axis.
+            target[...] = source
+    return converted
+
+
+def list_changes(old: ModelSpec, new: ModelSpec) -> list[str]:
+    """Describe how `new` differs, in the terms of the command line."""
+    old_values, new_values = _list_settings(old), _list_settings(new)
+    names = old_values.keys() & new_values.keys() if old.name != new.name else old_values | new_values
+    return [
+        f"{name}: {_format_value(old_values.get(name))} -> {_format_value(value)}"
+        for name, value in (dict.fromkeys(old_values) | new_values).items()
+        if name in names and old_values.get(name) != value
+    ]
+
+
+def _list_settings(spec: ModelSpec) -> dict[str, object]:
+    vocabulary = spec.vocabulary
+    return {
+        "model": spec.name,
+        "labels": ",".join(spec.labels),
+        "columns": ",".join(column.format_declaration() for column in spec.get_columns()),
+        "expert bytes": 4 * sum(int(np.prod(shape)) for shape in spec.expert_shapes.values()),
+        "vocabulary": (" ".join(vocabulary.additions) or "shipped" if vocabulary.is_closed else "none")
+        if vocabulary
+        else "shipped",
+        "seed": spec.seed,
+        **spec.options,
+    }
+
+
+def _format_value(value: object) -> str:
+    text = "unset" if value is None else str(value).lower() if isinstance(value, bool) else str(value)
+    return text if len(text) <= _MAX_VALUE_LENGTH else f"{text[:_MAX_VALUE_LENGTH]}..."
