@@ -73,6 +73,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The merge rule, bad updates and encodings](merge-rule.md)
 - [The models' coordinates](model-coordinates.md)
 - [The neural model](neural-model.md)
+- [The neural model's hidden layer in integers](integer-products.md)
 - [Nodes behind load balancers, proxies and NAT](network-equipment.md)
 - [The note generator](note-generator.md)
 - [Notes of experts with too few authors](rare-experts.md)

@@ -14,6 +14,8 @@ from peermoe.model.ranks import get_matrix_shape
 _CONTEXT: Final = "peermoe basis 1"
 # Elements of a block of rows, whose temporaries stay in the L2 cache.
 _BLOCK_LENGTH: Final = 1 << 16
+# From here, adding each run as a slice is faster than gathering single elements.
+_MIN_SLICED_RANK: Final = 256
 # A basis along a longer axis takes too much memory to keep one for each expert.
 _MAX_CACHED_LENGTH: Final = 2048
 
@@ -68,9 +70,8 @@ class Basis:
 
     def build_matrix(self) -> Matrix:
         """Return the basis vectors as rows."""
-        matrix = np.zeros((self.rank, len(self.groups)), np.float32)
-        matrix[self.groups, np.arange(len(self.groups))] = self.signs
-        return matrix
+        is_member = self.groups == np.arange(self.rank, dtype=np.int32)[:, None]
+        return np.asarray(is_member * self.signs, np.float32)
 
     def expand_coordinates(self, coordinates: Matrix) -> Matrix:
         self.add_coordinates(coordinates, matrix := np.zeros(self.shape, np.float32))
@@ -87,6 +88,12 @@ class Basis:
     def sum_groups(self, matrix: Matrix) -> Matrix:
         """Return each group's signed sum along `axis`. The other axis may have any length."""
         length, rank = len(self.groups), self.rank
+        if self.axis and rank >= _MIN_SLICED_RANK:
+            sums = np.zeros((len(matrix), 2 * rank), np.float32)
+            for start, offset in zip(range(0, length, rank), self._offsets.tolist(), strict=False):
+                run = matrix[:, start : start + rank] * self.signs[start : start + rank].astype(matrix.dtype)
+                sums[:, offset : offset + run.shape[1]] += run
+            return sums[:, :rank] + sums[:, rank:]
         run_starts = rank * np.arange(len(self._offsets))[:, None]
         order = (self._rotate_runs(-self._offsets % rank) + run_starts).reshape(-1)[:length]
         rows = matrix.T if self.axis else matrix

@@ -1,10 +1,15 @@
+from functools import partial
+
 import numpy as np
 import pytest
 
 from peermoe.model.basis import Basis
+from peermoe.model.builtin.randomness import CODE_SCALE
 from peermoe.model.builtin.solver import compute_losses
 from peermoe.model.deltas import expand_change
+from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.neural.dense import compute_activations, compute_dense_deltas, compute_dense_logits
+from peermoe.model.neural.products import ShiftedCodes, round_inputs
 
 
 def test_blocked_forward_pass_equals_the_definition():
@@ -45,3 +50,35 @@ def test_steps_learn_a_function_that_no_linear_model_has(bases):
     # The step's own estimate of its effect, which the next expert builds on.
     np.testing.assert_allclose(logits, actual, atol=0.1)
     assert compute_losses(actual, labels).mean() < 0.15
+
+
+@pytest.mark.parametrize("shift", [None, 0, 1, 63])
+@pytest.mark.parametrize("is_rounded", [False, True])
+def test_integer_products_equal_those_of_the_dense_weights(shift, is_rounded):
+    generator, shape = np.random.default_rng(0), (700, 384)
+    codes = generator.integers(-128, 128, 700 * 384 + 64, np.int8)
+    # The largest sums, which a 16-bit accumulator must hold.
+    codes[:1000] = -128
+    rows = codes[shift or 0 :][: 700 * 384].reshape(shape)
+    left, right, output, inputs = (
+        generator.normal(size=s).astype("f") / 20 for s in ((700, 4), (4, 384), (3, 700), (50, 384))
+    )
+    inputs[0], inputs[1] = 0, 0.05
+    inputs = round_inputs(inputs) if is_rounded else inputs
+    hidden = FactoredMatrix(
+        shape,
+        lambda start, stop: rows[start:stop],
+        CODE_SCALE,
+        lambda: Factors(left, right),
+        None if shift is None else partial(ShiftedCodes(codes, shape, 64).multiply_inputs, shift),
+    )
+    weights = {"hidden": hidden, "output": output}
+    expected = np.maximum((rows * CODE_SCALE + left @ right) @ inputs.T, 0)
+    np.testing.assert_allclose(compute_activations(inputs, weights), expected, atol=1e-5, rtol=1e-5)
+    expected_logits = output @ expected * (6 / 700) ** 0.5
+    np.testing.assert_allclose(compute_dense_logits(inputs, weights), expected_logits, atol=1e-5)
+
+
+def test_rounding_changes_an_input_by_under_two_percent():
+    inputs = np.random.default_rng(0).normal(size=(100, 384)).astype("f")
+    assert np.linalg.norm(round_inputs(inputs) - inputs) < 0.02 * np.linalg.norm(inputs)

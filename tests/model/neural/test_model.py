@@ -183,7 +183,9 @@ def test_cached_encoder_needs_no_hub(network, monkeypatch):
 
 
 @pytest.mark.parametrize("is_merged_meanwhile", [False, True])
-def test_precomputed_round_has_the_same_deltas_and_no_forward_pass(network, monkeypatch, is_merged_meanwhile):
+def test_precomputed_round_has_the_same_deltas_and_computes_no_logits(
+    network, monkeypatch, is_merged_meanwhile
+):
     texts = [f"{wordings[0]}. {aside}" for wordings in TOPICS.values() for aside in ASIDES] * 3
     shared, experts, deltas = network.shared, network.export_experts(), []
     for is_precomputed in (False, True):
@@ -193,7 +195,7 @@ def test_precomputed_round_has_the_same_deltas_and_no_forward_pass(network, monk
             list(prepared.precompute_round(10, shared, network.model.create_initial_weights))
         elif is_precomputed:
             list(prepared.precompute_round(10, shared, experts.get))
-            monkeypatch.setattr("peermoe.model.neural.dense.iterate_products", None)
+            monkeypatch.setattr("peermoe.model.neural.notes.compute_dense_logits", None)
         prepared.adopt_notes()
         updates = trainer.train_experts(10, shared, list(trainer.select_experts(10, shared)), experts.get)
         deltas.append(np.hstack([update.delta["output"].values for update in updates]))

@@ -1,6 +1,6 @@
 """An expert's dense network, output x relu(hidden x input), and one clinic's step on it."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import Final
 
@@ -15,11 +15,12 @@ from peermoe.model.builtin.solver import (
     solve_logistic,
 )
 from peermoe.model.deltas import expand_change
-from peermoe.model.factors import Coordinates, FactoredMatrix, iterate_products
+from peermoe.model.factors import Coordinates, FactoredMatrix
+from peermoe.model.neural.products import compute_scales
 from peermoe.model.protocol import Change, Tensors, Vector
 
-# Hidden units per product. For few notes, small blocks use a BLAS kernel that does not repack the weights.
-_SMALL_BLOCK_LENGTH, _LARGE_BLOCK_LENGTH, _MAX_SMALL_NOTE_COUNT = 256, 2048, 8
+# The activations of a block of notes stay in the cache. A block reads all weights, which as floats do not.
+_BLOCK_LENGTH, _FLOAT_BLOCK_LENGTH = 24, 256
 _ITERATION_COUNT: Final = 4
 # The hidden layer's proximal precision relative to the output layer's, times the label count. The layer has
 # no prior, so faster steps overfit noisy labels. See journal/neural-model.md.
@@ -32,18 +33,38 @@ def _get_scale(weights: Tensors) -> np.float32:
     return np.float32((6 / len(weights["hidden"])) ** 0.5)
 
 
+def _multiply_floats(inputs: Vector, hidden: Vector | FactoredMatrix) -> Vector:
+    if not isinstance(hidden, FactoredMatrix):
+        return inputs @ hidden.T
+    blocks = (hidden.create_codes(rows.start, rows.stop) for rows in hidden.list_row_blocks())
+    return np.hstack([inputs @ codes.astype(np.float32).T for codes in blocks]) * hidden.code_scale
+
+
+def _iterate_activations(inputs: Vector, hidden: Vector | FactoredMatrix) -> Iterator[tuple[slice, Vector]]:
+    """Yield blocks of shape (notes, units). Each row of `inputs` must be divided by its `compute_scales`."""
+    multiply_initial = factors = None
+    if isinstance(hidden, FactoredMatrix):
+        multiply_initial, factors = hidden.multiply_initial, hidden.decode_factors and hidden.decode_factors()
+    length = _BLOCK_LENGTH if multiply_initial else _FLOAT_BLOCK_LENGTH
+    for rows in (slice(start, start + length) for start in range(0, len(inputs), length)):
+        products = (
+            multiply_initial(inputs[rows]) if multiply_initial else _multiply_floats(inputs[rows], hidden)
+        )
+        if factors:
+            products += inputs[rows] @ factors.right.T @ factors.left.T
+        # A negative float is a negative integer, and NumPy's maximum of floats takes three times as long.
+        np.maximum(bits := products.view(np.int32), 0, out=bits)
+        yield rows, products
+
+
 def compute_dense_logits(inputs: Vector, weights: Tensors) -> Vector:
     """Return logits of shape (labels, notes)."""
-    hidden, output = weights["hidden"], weights["output"]
+    output, scales = weights["output"], compute_scales(inputs)
     logits = np.zeros((len(output), len(inputs)), np.float32)
-    if not output.any():
-        # An expert that no merge has trained yet.
-        return logits
-    small_length = len(hidden) if isinstance(hidden, FactoredMatrix) else _SMALL_BLOCK_LENGTH
-    unit_count = small_length if len(inputs) <= _MAX_SMALL_NOTE_COUNT else _LARGE_BLOCK_LENGTH
-    for units, activations in iterate_products(hidden, np.ascontiguousarray(inputs.T), unit_count):
-        logits += output[:, units] @ np.maximum(activations, 0, out=activations)
-    return logits * _get_scale(weights)
+    # The output of an expert that no merge has trained yet is zero.
+    for rows, activations in _iterate_activations(inputs / scales, weights["hidden"]) if output.any() else ():
+        logits[:, rows] = output @ activations.T
+    return logits * (_get_scale(weights) * scales.T)
 
 
 @dataclass(frozen=True)
@@ -68,19 +89,21 @@ def create_zero_deltas(weights: Tensors, bases: Mapping[str, Basis]) -> dict[str
     return {name: Coordinates(np.zeros(shape, np.float32)) for name, shape in shapes.items()}
 
 
-def _sum_units(values: Vector, basis: Basis | None) -> Vector:
-    """Return the signed sums of the rows of `values`, which are hidden units, in each group of `basis`."""
+def _differentiate_logits(activations: Vector, output: Vector, basis: Basis | None) -> Vector:
+    """Return their derivatives by the input of each group of hidden units: (groups, labels, notes)."""
+    is_active = np.ascontiguousarray(activations > 0)
     if basis is None:
-        return values
-    return basis.sum_groups(values.T).T if basis.axis else basis.sum_groups(values)
+        return np.asarray(output.T[:, :, None] * is_active[:, None, :], np.float32)
+    signed, groups = output * basis.signs, (np.flatnonzero(basis.groups == g) for g in range(basis.rank))
+    return np.stack([signed.take(units, 1) @ is_active.take(units, 0).astype(np.float32) for units in groups])
 
 
 def compute_activations(inputs: Vector, weights: Tensors) -> Vector:
     """Return the hidden layer's output, of shape (units, notes)."""
-    activations = np.empty((len(weights["hidden"]), len(inputs)), np.float32)
-    for units, products in iterate_products(weights["hidden"], inputs.T, _LARGE_BLOCK_LENGTH):
-        np.maximum(products, 0, out=activations[units])
-    return activations
+    activations, scales = np.empty((len(inputs), len(weights["hidden"])), np.float32), compute_scales(inputs)
+    for rows, block in _iterate_activations(inputs / scales, weights["hidden"]):
+        np.multiply(block, scales[rows], out=activations[rows])
+    return activations.T
 
 
 def compute_dense_deltas(
@@ -98,12 +121,12 @@ def compute_dense_deltas(
 
     Both are taken in the coordinates of `bases`, which group the hidden units. `prior` and `proximal` are
     precisions per note. The output moves along the columns of `label_basis`, of shape (labels, directions).
-    `logits` is updated, and `activations` overwritten.
+    `logits` is updated.
     """
     scale, output = _get_scale(weights), weights["output"]
     hidden_basis, output_basis = bases.get("hidden"), bases.get("output")
     # Signed sums keep the inner products of the notes' activations on average, and so the precisions apply.
-    features = _sum_units(activations, output_basis)
+    features = output_basis.sum_groups(activations.T).T if output_basis else activations
     coordinates = output_basis.project_matrix(output) if output_basis else output
     # Prior and proximal term combine into one quadratic, centred on the decayed weights.
     decay = np.float32(prior / (3 * prior + proximal))
@@ -118,20 +141,13 @@ def compute_dense_deltas(
     # network, which needs only the Gram matrix of the inputs and no second pass over the weights.
     output = output + expand_change(output_delta, output_basis)
     probabilities = compute_probabilities(logits)
-    is_active = activations > 0
-    gradients = np.matmul(output.T * scale, compute_residuals(probabilities, labels), out=activations)
-    gradients *= is_active
-    gradients = _sum_units(gradients, hidden_basis)
+    derivatives = _differentiate_logits(activations, output * scale, hidden_basis)
+    gradients = np.einsum("gln,ln->gn", derivatives, compute_residuals(probabilities, labels))
     changes = gradients @ (inputs @ inputs.T)
     squared_norm = float(np.vdot(changes, gradients))
     # A coordinate moves a whole group of units. Without its size in the norm, the linearisation would fail.
-    group_size = len(is_active) / len(gradients)
-    if hidden_basis:
-        changes = np.vstack([changes, -changes])[
-            hidden_basis.groups + hidden_basis.rank * (hidden_basis.signs < 0)
-        ]
-    changes *= is_active
-    change = scale * (output @ changes)
+    group_size = len(activations) / len(gradients)
+    change = np.einsum("gln,gn->ln", derivatives, changes)
     curvature = compute_curvature(probabilities, change)
     hidden_precision = (
         _HIDDEN_PROXIMAL / len(logits) * float(precision) * float(scale**2 * np.vdot(output, output)) / 2

@@ -189,14 +189,20 @@ class Encoder:
 
 
 def _create_runtime(files: EncoderFiles) -> tuple[Any, Any]:
-    import onnxruntime  # type: ignore[import-untyped]
     import tokenizers
 
-    # For a program that loaded onnxruntime before this module set ORT_DISABLE_TELEMETRY.
-    onnxruntime.disable_telemetry_events()
     tokenizer = tokenizers.Tokenizer.from_file(str(files.tokenizer))
     tokenizer.no_padding()
     tokenizer.enable_truncation(_MAX_TOKEN_COUNT)
+    return tokenizer, create_session(files.model)
+
+
+def create_session(model: Path | bytes) -> Any:
+    """It runs on its caller's thread."""
+    import onnxruntime  # type: ignore[import-untyped]
+
+    # For a program that loaded onnxruntime before this module set ORT_DISABLE_TELEMETRY.
+    onnxruntime.disable_telemetry_events()
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
-    return tokenizer, onnxruntime.InferenceSession(files.model, options, ["CPUExecutionProvider"])
+    return onnxruntime.InferenceSession(model, options, ["CPUExecutionProvider"])

@@ -1,7 +1,7 @@
 """Initial weights and trainers of the neural model."""
 
 import math
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -14,9 +14,10 @@ from peermoe.model.factors import FactoredMatrix
 from peermoe.model.neural.embedding_cache import EmbeddingCache
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.model.neural.encoder import Encoder, find_encoder_files
+from peermoe.model.neural.products import ShiftedCodes
 from peermoe.model.neural.spec import read_options
 from peermoe.model.neural.trainer import NeuralTrainer
-from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer
+from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer, Vector
 
 
 class NeuralModel:
@@ -52,6 +53,13 @@ class NeuralModel:
         length = math.prod(self.spec.expert_shapes["hidden"]) + self.spec.expert_count
         return create_uniform_codes((length,), self.spec.seed, GENERAL_EXPERT, "hidden")
 
+    @cached_property
+    def _shifted_codes(self) -> ShiftedCodes:
+        return ShiftedCodes(self._general_codes, self.spec.expert_shapes["hidden"], self.spec.expert_count)
+
+    def _multiply_initial(self, expert: int, inputs: Vector) -> Vector:
+        return self._shifted_codes.multiply_inputs(expert, inputs)
+
     def create_initial_weights(self, expert: int) -> Tensors:
         if expert == SHARED:
             return {name: np.zeros(shape, np.float32) for name, shape in self.spec.shared_shapes.items()}
@@ -62,10 +70,12 @@ class NeuralModel:
     def view_initial_weights(self, expert: int) -> dict[str, Any]:
         """Return version 0 with `hidden` as a FactoredMatrix, which every method of the trainer accepts."""
         shapes, seed, dimension = self.spec.expert_shapes, self.spec.seed, self._dimension
+        is_shifted = expert == GENERAL_EXPERT or self._has_shared_codes
+        multiply_initial = partial(self._multiply_initial, expert) if is_shifted else None
 
         def create_codes(start: int, stop: int) -> NDArray[np.int8]:
             shape = stop - start, dimension
-            if expert == GENERAL_EXPERT or self._has_shared_codes:
+            if is_shifted:
                 # The shift pairs each code with another input, so the experts' units are uncorrelated.
                 return self._general_codes[expert:][start * dimension : stop * dimension].reshape(shape)
             return create_uniform_codes(shape, seed, expert, "hidden", offset=start * dimension)
@@ -73,12 +83,14 @@ class NeuralModel:
         return {
             "linear": create_uniform_array(shapes["linear"], seed, expert, "linear")
             * np.float32(INITIAL_SCALE),
-            "hidden": FactoredMatrix(shapes["hidden"], create_codes, CODE_SCALE),
+            "hidden": FactoredMatrix(shapes["hidden"], create_codes, CODE_SCALE, None, multiply_initial),
             "output": np.zeros(shapes["output"], np.float32),
         }
 
     def create_trainer(self, clinic: str) -> Trainer:
         # Loads the encoder now, so that a node that reports readiness no longer depends on its files.
         self._encoder.measure_dimension()
+        # Neither the first prediction nor the first round then waits for the codes.
+        self._multiply_initial(GENERAL_EXPERT, np.zeros((1, self._dimension), np.float32))
         embedder = Embedder(self._encoder, self._digest, self._dimension, lambda: self._cache)
         return NeuralTrainer(self.spec, clinic, embedder)

@@ -4,7 +4,7 @@ import dataclasses
 import re
 import weakref
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
@@ -17,16 +17,15 @@ from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import Options
 from peermoe.model.builtin.two_note_rule import find_repeated_terms
 from peermoe.model.neural import gate
-from peermoe.model.neural.dense import compute_activations, compute_dense_logits
+from peermoe.model.neural.dense import compute_dense_logits
 from peermoe.model.neural.encoder import Embeddings
-from peermoe.model.protocol import ExpertLoader, Tensors, Vector
+from peermoe.model.neural.products import round_inputs
+from peermoe.model.protocol import Tensors, Vector
 from peermoe.model.sampling import NoteSample
 
 # One hash per embedding.
 Keys = NDArray[np.int64]
 
-# 40 MB, which is 770 notes with 20 MB experts.
-_MAX_ACTIVATION_COUNT: Final = 10_000_000
 # It ends at a clause's punctuation.
 _FIRST_PHRASE_PATTERN: Final = re.compile(r"^(?:[^.,;|?!]|[.,](?=\d))*")
 
@@ -98,12 +97,6 @@ class DenseLogitCache:
         return cached.values[:, np.searchsorted(cached.keys, notes.keys[rows])]
 
 
-class _Activations(NamedTuple):
-    weights: Tensors
-    inputs: Vector
-    values: Vector
-
-
 class _Routing(NamedTuple):
     shared: Tensors
     by_words: RoutedNotes
@@ -127,7 +120,6 @@ class NeuralNotes(Notes):
         self.embeddings = embeddings
         self.keys = np.frombuffer(b"".join([blake3(row.tobytes()).digest(8) for row in embeddings]), np.int64)
         self._logit_cache = logit_cache
-        self._activations: dict[int, _Activations] = {}
         # An embedding reveals its words, so under the two-note rule such a note trains no dense network.
         words = self.features.words
         self.has_unique_word = np.logical_or.reduceat(~find_repeated_terms(words), words.offsets[:-1])
@@ -139,7 +131,7 @@ class NeuralNotes(Notes):
 
     def copy_notes(self) -> Self:
         notes = super().copy_notes()
-        notes._logit_cache, notes._activations = self._logit_cache.copy_cache(), {}
+        notes._logit_cache = self._logit_cache.copy_cache()
         return notes
 
     def get_routed(self, shared: Tensors) -> EmbeddedNotes:
@@ -147,29 +139,6 @@ class NeuralNotes(Notes):
 
     def get_dense_logits(self, rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
         return self._logit_cache.get_logits(self, rows, shared, weights)
-
-    def precompute_activations(
-        self, inputs: Mapping[int, Vector], load_expert: ExpertLoader
-    ) -> Iterator[None]:
-        """Yield after each expert of `inputs`."""
-        self._activations = {expert: entry for expert, entry in self._activations.items() if expert in inputs}
-        value_count = 0
-        for expert, expert_inputs in inputs.items():
-            weights = load_expert(expert)
-            if (
-                value_count := value_count + len(expert_inputs) * len(weights["hidden"])
-            ) > _MAX_ACTIVATION_COUNT:
-                self._activations.pop(expert, None)
-                continue
-            values = self.take_activations(expert, expert_inputs, weights)
-            self._activations[expert] = _Activations(weights, expert_inputs, values)
-            yield
-
-    def take_activations(self, expert: int, inputs: Vector, weights: Tensors) -> Vector:
-        """The caller may overwrite the result."""
-        entry = self._activations.pop(expert, None)
-        is_valid = entry and entry.weights is weights and np.array_equal(entry.inputs, inputs)
-        return entry.values if entry and is_valid else compute_activations(inputs, weights)
 
     def get_shortened_terms(self, shared: Tensors) -> HashRows:
         """Return each note's terms without those of its first phrase."""
@@ -183,6 +152,7 @@ class NeuralNotes(Notes):
             self._routing = routing._replace(shared=shared)
             return self._routing
         notes = route_embedded_notes(by_words, self.embeddings, shared)
+        notes = dataclasses.replace(notes, inputs=round_inputs(notes.inputs))
         shortened = self._shortened.route_notes(shared, self.measurements.check_columns(shared))
         self._routing = _Routing(shared, by_words, notes, shortened.terms)
         return self._routing

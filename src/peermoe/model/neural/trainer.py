@@ -18,7 +18,12 @@ from peermoe.model.builtin.trainer import BuiltinTrainer, _Solution
 from peermoe.model.deltas import find_bases
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.neural import gate, personal_head
-from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits, create_zero_deltas
+from peermoe.model.neural.dense import (
+    compute_activations,
+    compute_dense_deltas,
+    compute_dense_logits,
+    create_zero_deltas,
+)
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.model.neural.notes import (
     DenseLogitCache,
@@ -95,24 +100,16 @@ class NeuralTrainer(BuiltinTrainer):
     ) -> Iterator[None]:
         assert isinstance(notes, NeuralNotes)
         yield from super().precompute_round(notes, round_number, shared, load_expert)
-        batch_rows, validation_rows = self._select_batch(notes, round_number, shared)
-        rows, routed = np.append(batch_rows, validation_rows), notes.get_routed(shared)
+        rows, routed = np.append(*self._select_batch(notes, round_number, shared)), notes.get_routed(shared)
         for _, expert, positions in _iterate_readers(routed.routes[rows]):
             for start in range(0, len(positions), _PRECOMPUTE_STEP_LENGTH):
                 step_rows = rows[positions[start : start + _PRECOMPUTE_STEP_LENGTH]]
                 notes.get_dense_logits(step_rows, shared, load_expert(expert))
                 yield
-        inputs = {
-            expert: routed.inputs[batch_rows[positions]]
-            for expert in self._select_experts(notes, round_number, shared)
-            if len(positions := self._select_dense_positions(notes, batch_rows, expert, shared))
-        }
-        yield from notes.precompute_activations(inputs, load_expert)
 
-    def _select_dense_positions(
-        self, notes: NeuralNotes, rows: Indices, expert: int, shared: Tensors
-    ) -> Indices:
+    def _select_dense_positions(self, rows: Indices, expert: int, shared: Tensors) -> Indices:
         """Return the positions in `rows` of the notes that train the dense network of `expert`."""
+        notes = self._notes
         is_trained = ~(notes.is_held_out[rows] | notes.has_unique_word[rows])
         is_trained &= (notes.get_routed(shared).routes[rows] == expert) | (expert == GENERAL_EXPERT)
         is_trained &= self._is_dense_trained and gate.is_centred(shared)
@@ -232,7 +229,7 @@ class NeuralTrainer(BuiltinTrainer):
     def _compute_other_deltas(
         self, batch: TrainingBatch, expert: int, shared: Tensors, weights: Tensors
     ) -> Mapping[str, Change]:
-        positions = self._select_dense_positions(self._notes, batch.rows, expert, shared)
+        positions = self._select_dense_positions(batch.rows, expert, shared)
         bases = find_bases(self._spec, expert, weights)
         if not len(positions):
             return create_zero_deltas(weights, bases)
@@ -246,7 +243,7 @@ class NeuralTrainer(BuiltinTrainer):
         inputs = self._notes.get_routed(shared).inputs[rows]
         deltas = compute_dense_deltas(
             inputs,
-            self._notes.take_activations(expert, inputs, weights),
+            compute_activations(inputs, weights),
             batch.labels[positions],
             logits,
             weights,

@@ -1,0 +1,32 @@
+# The neural model's hidden layer in integers
+
+**Problem.** In a profile of 12 clinics on 95447e04, about 35% of a clinic's samples were products with the 12,813 x 384 hidden layer: in the personal fit, the
+precomputation, signatures and scoring. Each use converted the 8-bit initial codes to floats again.
+
+## Roofline
+
+A note and an expert take 9.8 million operations. One core of this AMD EPYC did 120 GFLOPS in `float32` (80 us), and 17 us with VNNI's 8-bit products. Adding the trained change, the ReLU
+and the output layer are four passes over 51 kB. A clinic's fit has 550 notes and two experts for each, so its limit is 90 ms in floats and about 27 ms in integers (calculated).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Freeze the hidden layer, and cache each note's 2,304 features | Not built. The fit would be free, but 98% of an expert would never be trained. |
+| Cache each note's product with the initial codes, as `int8` | Not built. About 6 us a note and expert (calculated), but 26 kB a note, and no gain in the first 12 rounds, in which the gate changes the inputs. |
+| onnxruntime's integer product, with the codes as an input | Built first. It needs no state, but repacks 5 MB for each expert: 0.7 ms even for one note, and a fit reads 50 experts. |
+| **The same with the codes as a prepacked constant** | Chosen. The experts' matrices are shifted views of one sequence, so with rows that overlap by 64 codes one matrix serves all, and the input is shifted instead. It costs 17% more operations. |
+
+An input is rounded to 7 bits, because 8 would saturate the 16-bit sums of a processor without VNNI. That error of 1.5% applies to training notes only, whose inputs are rounded
+once, so dense and factored weights still agree. A prediction uses three digits, and equals the `float32` result to 1e-6.
+
+| CPU ms, best of 4 to 9 on a busy machine | Before | After |
+|---|---|---|
+| One note, exact: general; routed expert | 1.1; 1.2 | 0.36; 0.21 |
+| 10 training notes, routed | 3.6 | 0.48 |
+| 550 training notes: general; routed | 100; 92 | 29; 26 |
+| 96 notes, exact: general; routed | 13.6; 13.6 | 13.5; 10.7 |
+| The general expert's step on 192 notes: activations; deltas | 28; 17 | 12; 10 |
+
+The deltas gain because the hidden gradient and its line search now share one small tensor of derivatives. Activations are no longer precomputed between rounds, which took up to 40 MB
+and ran twice. **Wrong guess:** that the product was all. `numpy.maximum` of floats and a scalar took a third as long as the integer product; on the same bits as integers it is three times as fast.
