@@ -49,3 +49,19 @@ def test_fast_probe_of_an_idle_peer_discounts_queues_on_all_busy_connections():
             estimator.add_sample(5e6, 5e6, [FlowSample(0.09, True)] * 8, idle_delay_s)
         rates.append(estimator.bytes_per_s)
     assert rates[0] == 1e7 > 2 * rates[1]
+
+
+@pytest.mark.parametrize(
+    "flows",
+    [
+        [[FlowSample(0.01, False)] * 8, [FlowSample(0.08, True)] * 4],
+        [[FlowSample(0.01, False)] * 3, *[[FlowSample(0.04, False)] * 3] * 3],
+    ],
+    ids=["one sample of loss at slow receivers", "a short burst's queue"],
+)
+def test_short_burst_does_not_lower_the_estimate(flows):
+    estimator = CapacityEstimator(1e7)
+    for samples in flows:
+        estimator.add_sample(5e6, 5e6, samples)
+    estimator.end_burst()
+    assert estimator.bytes_per_s == 1e7

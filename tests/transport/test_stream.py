@@ -3,6 +3,7 @@
 import asyncio
 import select
 import socket
+import struct
 
 import pytest
 import uvloop
@@ -53,6 +54,26 @@ async def test_one_wakeup_reads_a_backlog_of_short_records_up_to_a_limit(tmp_pat
         wait_for_event(accepted, select.POLLRDHUP)
         accepted._stream._read_records()
         assert recorder.bodies == [bytes([number]) for number in range(64)]
+
+
+async def test_write_after_an_idle_period_restarts_bbr_and_keeps_the_window(tmp_path):
+    def read_state():
+        """Return the window in segments, and BBR's estimate of the bandwidth."""
+        tcp_cc_info = 26
+        (window,) = struct.unpack_from("I", raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 84), 80)
+        return window, struct.unpack_from("Q", raw.getsockopt(socket.IPPROTO_TCP, tcp_cc_info, 20))[0]
+
+    async with open_network(tmp_path) as network:
+        dialled, _ = await open_connection(network, NotificationRecorder())
+        stream, raw = dialled._stream, dialled._stream._socket
+        if not stream._uses_bbr:
+            pytest.skip("the kernel does not offer BBR")
+        window, bandwidth = read_state()
+        assert bandwidth > 0
+        stream._written_at -= 1
+        # The empty write sends nothing, so no acknowledgement adds a new sample.
+        stream.write_data(b"")
+        assert read_state() == (window, 0)
 
 
 @pytest.mark.parametrize("run_loop", [uvloop.run, asyncio.run])

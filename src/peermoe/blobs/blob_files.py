@@ -5,6 +5,7 @@ DIGEST.part is a part with that digest.
 """
 
 import contextlib
+import itertools
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -18,6 +19,7 @@ from peermoe.blobs.codec import Buffer
 from peermoe.storage.files import sync_directory
 
 _PART_NAME: Final = re.compile(r"[0-9a-f]{64}\.part")
+_MAX_OPEN_FILE_COUNT: Final = 32
 
 
 class BlobFiles:
@@ -52,18 +54,19 @@ class BlobFiles:
 
     def write_blobs(self, blobs: Mapping[str, tuple[Buffer, Sequence[slice]]]) -> None:
         """Each blob comes with the ascending ranges that others may share. Returns once all are fsynced."""
+        files: dict[str, Buffer] = {}
         for digest, (content, ranges) in blobs.items():
             view, items, start = memoryview(content), list[str | memoryview](), 0
             for shared in ranges:
                 name = f"{blake3(view[shared]).hexdigest()}.part"
-                is_stored = self._has_content(name, view[shared])
+                if not self._has_content(name, view[shared]):
+                    files[name] = view[shared]
                 self._parts.setdefault(digest, []).append(name)
-                if not is_stored:
-                    self._write_file(name, view[shared])
                 items += view[start : shared.start], name
                 start = shared.stop
-            self._write_file(digest, msgspec.msgpack.encode([*items, view[start:]]) if ranges else content)
-        if blobs:
+            files[digest] = msgspec.msgpack.encode([*items, view[start:]]) if ranges else content
+        if files:
+            self._write_files(files)
             sync_directory(self._directory)
 
     def delete_files(self, names: Iterable[str]) -> None:
@@ -82,12 +85,19 @@ class BlobFiles:
             return (self._directory / name).read_bytes() == content.tobytes()
         return False
 
-    def _write_file(self, name: str, content: Buffer) -> None:
-        # A file counts only once its blob's row is committed, so it needs no temporary name.
-        with (self._directory / name).open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
+    def _write_files(self, files: Mapping[str, Buffer]) -> None:
+        """A file counts only once its blob's row is committed, so it needs no temporary name."""
+        items = iter(files.items())
+        while chunk := list(itertools.islice(items, _MAX_OPEN_FILE_COUNT)):
+            with contextlib.ExitStack() as stack:
+                opened = [stack.enter_context((self._directory / name).open("wb")) for name, _ in chunk]
+                for file, (_, content) in zip(opened, chunk, strict=True):
+                    file.write(content)
+                    file.flush()
+                    # This starts the write-back, so that all files share one commit of the journal.
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                for file in opened:
+                    os.fsync(file.fileno())
 
 
 def _decode_items(content: bytes) -> list[str | bytes]:

@@ -5,6 +5,7 @@ affects that peer's connection alone. See journal/transport.md.
 """
 
 import math
+import statistics
 from collections import deque
 from collections.abc import Sequence
 from typing import Final, NamedTuple
@@ -26,7 +27,7 @@ _INCREASE_GROWTH: Final = 1.4
 # In samples. A queue that drains in the other direction delivers acknowledgements faster than the link.
 _AVERAGE_LENGTH, _HISTORY_LENGTH = 5, 100
 # With this many busy connections the node is a relay or holder, whose bursts are too short to verify a rate.
-MIN_BURST_FLOW_COUNT: Final = 4
+_MIN_BURST_FLOW_COUNT: Final = 4
 _MIN_BYTES_PER_S: Final = 8_000.0
 _MAX_BYTES_PER_S: Final = 1e10
 
@@ -54,8 +55,8 @@ class CapacityEstimator:
         self._last_delay_s = 0.0
         # The delivery rate at the last congestion, until the queue has drained.
         self._saturated_rate: float | None = None
-        # Until the first congestion the rate doubles, since the configured one may be far too low.
-        self._increase = 1.0
+        # It grows until the first congestion, since the configured rate may be far too low.
+        self._increase = _BURST_INCREASE
         self._has_saturated = False
 
     def end_burst(self) -> None:
@@ -87,12 +88,16 @@ class CapacityEstimator:
         congested_count = sum(flow.has_loss or flow.queue_delay_s > _TARGET_DELAY_S for flow in flows)
         # A single connection cannot show where its bottleneck is, and needs no ordering.
         is_attributable = (len(flows) > 1 or is_limiting) and rate >= peak / 2 and not is_uncongested
+        was_congested = self.is_congested
         self.is_congested = is_attributable and congested_count >= max(_MIN_CONGESTED_SHARE * len(flows), 1)
         if self.is_congested:
             has_loss = 2 * sum(flow.has_loss for flow in flows) >= len(flows)
+            # The probe of an idle peer takes one sample, and a short burst's queue drains by itself.
+            if not ((was_congested or is_limiting) and (has_loss or len(recent) == _AVERAGE_LENGTH)):
+                return
             if trend_s > _TARGET_DELAY_S / 6 or not is_limiting or has_loss:
-                # A burst's first samples include its slow start.
-                measured_rate = rate if len(recent) == _AVERAGE_LENGTH else max(rate, delivered_rate)
+                # A burst's first and last samples lack data, and lower a mean.
+                measured_rate = max(rate, statistics.median_high(recent))
                 self._saturated_rate = max(measured_rate, 0 if has_loss else _MIN_SATURATED_RATIO * peak)
                 self._set_rate(min(self.bytes_per_s, _DRAIN_RATIO * self._saturated_rate))
                 self._increase, self._has_saturated = _FIRST_INCREASE, True
@@ -101,8 +106,8 @@ class CapacityEstimator:
                 self._increase_rate(delivered_rate)
         elif self._saturated_rate:
             self._resume_rate()
-        elif is_limiting and is_uncongested and len(flows) >= MIN_BURST_FLOW_COUNT:
-            self._increase = max(self._increase, _BURST_INCREASE)
+        elif is_limiting and is_uncongested and len(flows) >= _MIN_BURST_FLOW_COUNT:
+            self._increase = _BURST_INCREASE
             self._increase_rate(self.bytes_per_s)
         elif is_limiting and (delay_s < _TARGET_DELAY_S / 3 or trend_s <= 0):
             self._increase_rate(delivered_rate)

@@ -26,6 +26,8 @@ CHUNK_S = 0.4 * TICK_S
 _TCP_NOTSENT_LOWAT = 25
 # One peer's backlog of short records delays the other connections by at most this many reads.
 _MAX_READS_PER_WAKEUP = 64
+# A connection without a write for this long has no data in flight on an ordinary path.
+_IDLE_S = 4 * TICK_S
 
 
 class TlsStream:
@@ -41,8 +43,10 @@ class TlsStream:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # BBR keeps the modem's queue short, and does not return to slow start after an idle hour. A host
             # that does not offer it keeps its default.
+            self._uses_bbr = False
             with contextlib.suppress(OSError):
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+                self._uses_bbr = True
             is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
             self._socket = context.wrap_socket(
                 plain, is_server, do_handshake_on_connect=False, server_hostname=server_name
@@ -58,6 +62,7 @@ class TlsStream:
         self._poller.register(self._descriptor, select.POLLIN)
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
+        self._written_at = self._loop.time()
         self._meter = meter
         self._socket_meter = meter.track_socket(self._socket) if meter else None
 
@@ -139,6 +144,9 @@ class TlsStream:
             return
         if self._socket_meter:
             self._socket_meter.record_write(len(data))
+        previous_write_at, self._written_at = self._written_at, self._loop.time()
+        if self._uses_bbr and self._written_at - previous_write_at > _IDLE_S and not self._unsent:
+            self._restart_bbr()
         self._unsent.append(memoryview(data))
         self.unsent_bytes += len(data)
         if len(self._unsent) == 1 and not self._send_queued():
@@ -158,6 +166,16 @@ class TlsStream:
             if is_retransmitting(self._socket):
                 # Send a RST. After a FIN, both kernels would retransmit for minutes, outside any meter.
                 self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+    def _restart_bbr(self) -> None:
+        """Keep the window, but discard BBR's model of the path. See journal/critical-path.md.
+
+        After short transfers it paces far below the link's rate, and once its least round trip is 10 s old,
+        it limits the next transfer to four segments for 200 ms. Linux always permits `reno`.
+        """
+        with contextlib.suppress(OSError):
+            for name in (b"reno", b"bbr"):
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
     def _read_records(self) -> None:
         """Reads a backlog of short records at once: a busy loop may iterate less often than a peer writes."""

@@ -10,7 +10,7 @@ import operator
 from collections.abc import Callable
 from typing import Final, Protocol
 
-from peermoe.transport.capacity import MIN_BURST_FLOW_COUNT, CapacityEstimator, FlowSample
+from peermoe.transport.capacity import CapacityEstimator, FlowSample
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pacer import estimate_wire_bytes
@@ -152,9 +152,7 @@ class Uplink:
     def _measure_idle_path(self, flows: list[FlowSample]) -> float:
         """A relay whose receivers all fill their own downlinks sees a queue on every busy connection."""
         was_sampling = self._is_sampling_idle_path
-        self._is_sampling_idle_path = len(flows) >= MIN_BURST_FLOW_COUNT and not any(
-            flow.is_uncongested for flow in flows
-        )
+        self._is_sampling_idle_path = len(flows) > 1 and not any(flow.is_uncongested for flow in flows)
         delay_s = self.sample_idle_path() if self._is_sampling_idle_path else math.inf
         return delay_s if was_sampling else math.inf
 
