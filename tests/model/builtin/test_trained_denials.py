@@ -5,6 +5,28 @@ import pytest
 from tests.model.builtin.test_measurements import create_network, run_rounds
 
 
+def predict_report(denial, finding, report):
+    """Train on a mild `denial` and an urgent `finding`, and return the answers to both and to `report`."""
+    network = create_network(())
+    texts = [f"sore throat. {text}" for text in ("", "daytime cough", denial, finding)]
+    for name in "abcd":
+        network.add_clinic(name, texts * 50, [4, 4, 4, 0] * 50)
+    run_rounds(network, 10)
+    return network.answer_texts("a", [*texts[2:], f"sore throat. {report}"]).format_rows("12345")
+
+
+@pytest.mark.parametrize(
+    "denial", ["no daytime {}", "no fever, cough, {}", "never had a {}", "free of {}", "{} No"]
+)
+@pytest.mark.parametrize(("finding", "expected"), [("chest pain", None), ("syncope", "1")])
+def test_training_on_denials_gives_a_report_that_is_no_emergency_term_no_mild_label(
+    denial, finding, expected
+):
+    rows = predict_report(denial.format("syncope"), finding, "syncope")
+    assert [row["label"] for row in rows] == ["5", "1", expected]
+    assert expected or [entry["reason"] for entry in rows[2]["ignored"]] == ["untrained_words: syncope"]
+
+
 @pytest.mark.parametrize(
     "denial",
     [
@@ -18,10 +40,4 @@ from tests.model.builtin.test_measurements import create_network, run_rounds
 )
 @pytest.mark.parametrize(("finding", "expected"), [("chest pain", None), ("seizure", "1")])
 def test_training_on_denials_gives_a_report_no_mild_label(denial, finding, expected):
-    network = create_network(())
-    texts = [f"sore throat. {text}" for text in ("", "daytime cough", denial, finding)]
-    for name in "abcd":
-        network.add_clinic(name, texts * 50, [4, 4, 4, 0] * 50)
-    run_rounds(network, 10)
-    rows = network.answer_texts("a", [*texts[2:], "sore throat. seizure"]).format_rows("12345")
-    assert [row["label"] for row in rows] == ["5", "1", expected]
+    assert [row["label"] for row in predict_report(denial, finding, "seizure")] == ["5", "1", expected]

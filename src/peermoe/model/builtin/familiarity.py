@@ -7,7 +7,6 @@ estimate exceeds what collisions give a random word. See journal/abstention.md.
 import functools
 import math
 import re
-import zlib
 from collections import Counter
 from collections.abc import Sequence, Set
 from itertools import compress
@@ -23,18 +22,18 @@ from peermoe.model.builtin.emergency_terms import find_emergency_terms, get_term
 from peermoe.model.builtin.features import (
     Features,
     Hashes,
-    combine_hashes,
     compute_buckets,
     extract_features,
-    hash_ambiguous_words,
+    hash_ambiguous_forms,
     hash_phrase,
+    hash_words,
 )
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.text.derivation import is_rare_word
 from peermoe.text.unknown_words import MIN_UNREAD_CLAUSE_SHARE
-from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
+from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, WordKind, find_word_kind
 
 _FUNCTION_HASHES: Final = np.unique(extract_features([" ".join(FUNCTION_WORDS)], Options()).words.hashes)
 # The share of random words that collisions may make known.
@@ -51,6 +50,8 @@ _TERMS_PER_SHORT_NOTE_WORD: Final = 9
 _UNTRAINED_SHARE_PER_RARE_TERM: Final = 0.1
 # In fewer notes, an emergency term has too little weight to outweigh a mild complaint beside it.
 _MIN_EMERGENCY_NOTE_COUNT: Final = 4
+# A word that is always ambiguous is as frequent as that form, to within this fraction. A collision seldom is.
+_MAX_FORM_DEVIATION: Final = 0.2
 _MAX_CACHED_PHRASE_COUNT: Final = 4096
 _MAX_PHRASE_BYTES: Final = 80
 # Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
@@ -61,7 +62,7 @@ _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
 def _hash_term(word: str, is_rare: bool) -> int | None:
     if not (is_rare_word(word) if is_rare else find_word_kind(word) == WordKind.CLINICAL):
         return None
-    return int(combine_hashes(np.array([zlib.crc32(word.encode())], np.uint32), np.uint32(0))[0])
+    return int(hash_words([word])[0])
 
 
 def _has_unread_clause(text: str, rare_words: Set[str]) -> bool:
@@ -148,10 +149,27 @@ class FamiliarityTest:
             if _has_unread_clause(join_words(notes[row]).lower(), set(words)):
                 rows[row] = [*rows.get(row, ()), *words]
                 unsafe_rows.add(row)
-        for row, emergencies in self.find_rare_emergencies(features).rows.items():
-            rows[row] = list(dict.fromkeys([*rows.get(row, ()), *emergencies]))
+        for row, findings in self.find_untrained_findings(features, notes).rows.items():
+            rows[row] = list(dict.fromkeys([*rows.get(row, ()), *findings]))
             unsafe_rows.add(row)
         return UntrainedWords(rows, unsafe_rows)
+
+    def find_untrained_findings(self, features: Features, notes: Sequence[Note]) -> UntrainedWords:
+        """Find rare emergencies, and plain reports of a word that training notes may only have denied."""
+        rows, terms = dict(self.find_rare_emergencies(features).rows), features.word_terms[:, 0]
+        ambiguous_terms = hash_ambiguous_forms(terms)
+        frequencies, ambiguous = self._estimate_frequencies(np.stack([terms, ambiguous_terms]))
+        tolerances = np.minimum(_MAX_FORM_DEVIATION * ambiguous, self._min_term_frequency)
+        is_denied = np.abs(frequencies - ambiguous) <= tolerances
+        is_denied &= ambiguous > max(self._max_collision_frequency, self._min_emergency_frequency)
+        for position in np.flatnonzero(is_denied & (features.words.hashes == terms | 1)).tolist():
+            row = int(features.words.offsets.searchsorted(position, "right")) - 1
+            hashes, term = features.terms.slice_rows(row, row + 1).hashes, terms[position]
+            if np.count_nonzero(hashes == ambiguous_terms[position]) < np.count_nonzero(hashes == term):
+                words = list(set(WORD_PATTERN.findall(join_words(notes[row]).casefold())) - FUNCTION_WORDS)
+                for word in compress(words, hash_words(words) == term):
+                    rows[row] = list(dict.fromkeys([*rows.get(row, ()), word]))
+        return UntrainedWords(rows, set(rows))
 
     def find_rare_emergencies(self, features: Features) -> UntrainedWords:
         rows: dict[int, list[str]] = {}
@@ -162,7 +180,7 @@ class FamiliarityTest:
             if ambiguous_frequency:
                 hashes = features.terms.slice_rows(row, row + 1).hashes
                 # `no daytime seizure` may be a denial, so it trains its own form but no plain report.
-                if np.count_nonzero(hashes == hash_ambiguous_words(term)[-1]) < count:
+                if np.count_nonzero(hashes == hash_ambiguous_forms(hash_words(term.split()))[-1]) < count:
                     frequency -= ambiguous_frequency
             if frequency <= self._min_term_frequency:
                 rows[row] = list(dict.fromkeys([*rows.get(row, ()), term]))
@@ -172,7 +190,9 @@ class FamiliarityTest:
         """Return the frequency of the affirmed `term`, and the part of it that a negation may cover."""
         # Neither a collision nor another word with the same stem makes an emergency term known.
         frequency = float(self._estimate_frequencies(get_term_hashes(term)).min())
-        ambiguous_frequency = float(self._estimate_frequencies(hash_ambiguous_words(term)).min())
+        ambiguous_frequency = float(
+            self._estimate_frequencies(hash_ambiguous_forms(hash_words(term.split()))).min()
+        )
         return frequency, ambiguous_frequency * (ambiguous_frequency > self._max_collision_frequency)
 
     @functools.cached_property

@@ -16,15 +16,23 @@ from peermoe.columns.categories import split_prose
 from peermoe.model.builtin.negation import (
     AFFIRMED,
     AMBIGUOUS,
+    ANSWER_CUES,
     CUES,
     NEGATED,
     SIGN_INITIALS,
     SIGN_PATTERN,
     compute_polarities,
+    is_symptom,
+    is_word,
     replace_symbols,
 )
 from peermoe.model.builtin.spec import Options
-from peermoe.model.builtin.uncertain_scopes import NoteScopes, PhraseTest, list_trigger_indices
+from peermoe.model.builtin.uncertain_scopes import (
+    UNREAD_DENIAL_WORDS,
+    NoteScopes,
+    PhraseTest,
+    list_trigger_indices,
+)
 from peermoe.model.emergency_list import EMERGENCY_TERMS
 from peermoe.progress import ProgressCallback, ignore_progress
 
@@ -43,6 +51,7 @@ _CHUNK_CHARACTER_COUNT: Final = 30_000
 _BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
 _MULTIPLIER: Final = np.uint32(0x9E3779B1)
+_INVERSE_MULTIPLIER: Final = np.uint32(pow(int(_MULTIPLIER), -1, 1 << 32))
 _AMBIGUITY_SALT: Final = np.uint32(4)
 
 _WORD, _NUMBER, _PUNCTUATION, _START, _SIGN = range(5)
@@ -53,7 +62,9 @@ _KINDS[_SEPARATOR[0]] = _START
 _KINDS[list(SIGN_INITIALS)] = _SIGN
 _CUE_HASHES: Final = np.array(sorted(map(zlib.crc32, CUES)), np.uint32)
 _EMERGENCY_WORDS: Final = frozenset(" ".join(EMERGENCY_TERMS).encode().split())
-_EMERGENCY_LAST_HASHES: Final = [zlib.crc32(term.split()[-1].encode()) for term in EMERGENCY_TERMS]
+# Only a note with one of these affirmed, or with a form's answer, is searched for uncertain findings.
+_SEARCHED_WORDS: Final = UNREAD_DENIAL_WORDS.union(term.split()[-1].encode() for term in EMERGENCY_TERMS)
+_SEARCHED_HASHES: Final = np.array(sorted(map(zlib.crc32, _SEARCHED_WORDS)), np.uint32)
 
 
 @dataclass(frozen=True)
@@ -218,9 +229,19 @@ def hash_phrase(words: Sequence[bytes], options: Options) -> Hashes:
     return terms.compress(terms != 0)
 
 
-def hash_ambiguous_words(phrase: str) -> Hashes:
-    """Return the further term that each word of `phrase` has where a negation may cover it."""
-    return combine_hashes(_hash_tokens(phrase.encode().split()), _AMBIGUITY_SALT)
+def hash_words(words: Sequence[str]) -> Hashes:
+    """Return the term of each affirmed word."""
+    return combine_hashes(
+        _hash_tokens([word.encode(errors="replace") for word in words]), np.uint32(AFFIRMED)
+    )
+
+
+def hash_ambiguous_forms(word_terms: Hashes) -> Hashes:
+    """Return the further term that each affirmed word has where a negation may cover it."""
+    # This inverts `combine_hashes`, so that `Features` need not store each word's checksum.
+    mixed = (word_terms ^ (word_terms >> np.uint32(16))) * _INVERSE_MULTIPLIER
+    mixed ^= (mixed >> np.uint32(15)) ^ (mixed >> np.uint32(30))
+    return combine_hashes(mixed * _INVERSE_MULTIPLIER * _INVERSE_MULTIPLIER, _AMBIGUITY_SALT)
 
 
 def _spell_reading(content: bytes, indices: set[int], is_denial: bool) -> str:
@@ -273,13 +294,25 @@ def extract_other_readings(
     return readings, _compute_features(all_tokens, _hash_tokens(all_tokens), polarity_array, options)
 
 
-def _mark_uncertain_emergencies(
-    tokens: list[bytes], hashes: Hashes, polarities: bytearray, is_after_slash: Callable[[int], bool]
+def _mark_uncertain_findings(
+    tokens: list[bytes],
+    hashes: Hashes,
+    cue_indices: Sequence[int],
+    polarities: bytearray,
+    is_after_slash: Callable[[int], bool],
 ) -> None:
-    """An ambiguous emergency term, as in `never had a seizure`, does not count as a trained report."""
-    offsets = np.append(np.flatnonzero(hashes == zlib.crc32(_SEPARATOR)), len(tokens))
+    """An ambiguous emergency term or symptom, as in `never had syncope`, counts as no trained report."""
     is_affirmed = np.frombuffer(polarities, np.uint8) == AFFIRMED
-    positions = np.flatnonzero(np.isin(hashes, _EMERGENCY_LAST_HASHES) & is_affirmed)
+    is_searched = _SEARCHED_HASHES.take(_SEARCHED_HASHES.searchsorted(hashes), mode="clip") == hashes
+    positions = np.flatnonzero(is_searched & is_affirmed).tolist()
+    positions += [
+        index
+        for index in cue_indices
+        if tokens[index] in ANSWER_CUES and not any(map(is_word, tokens[index + 1 : index + 2]))
+    ]
+    if not positions:
+        return
+    offsets = np.append(np.flatnonzero(hashes == zlib.crc32(_SEPARATOR)), len(tokens))
     for row in np.unique(np.searchsorted(offsets, positions, "right")).tolist():
         start, stop = offsets[row - 1 : row + 1].tolist()
         note_tokens = tokens[start:stop]
@@ -291,7 +324,8 @@ def _mark_uncertain_emergencies(
             _is_never_a_phrase,
         )
         for index in scopes.find_uncertain_indices(list_trigger_indices(note_tokens, _is_never_a_phrase)):
-            if note_tokens[index] in _EMERGENCY_WORDS and is_affirmed[start + index]:
+            word = note_tokens[index]
+            if is_affirmed[start + index] and (word in _EMERGENCY_WORDS or is_symptom(word)):
                 polarities[start + index] = AMBIGUOUS
 
 
@@ -310,7 +344,7 @@ def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
         cue_indices = np.flatnonzero(is_cue).tolist()
         is_after_slash = _create_slash_test(content)
         flags = compute_polarities(tokens, cue_indices, is_after_slash)
-        _mark_uncertain_emergencies(tokens, hashes, flags, is_after_slash)
+        _mark_uncertain_findings(tokens, hashes, cue_indices, flags, is_after_slash)
         polarities = np.frombuffer(flags, np.uint8)
     return _compute_features(tokens, hashes, polarities, options)
 

@@ -22,6 +22,8 @@ _OBJECT_MARKERS: Final = parse_tokens("associated complaining had have of")
 _PREDICATE_CUES: Final = (_UNREAD_CUES | {b"not"}) - {b"neither"}
 # No text without one of these has an uncertain word.
 _TRIGGERS: Final = negation.CUES - negation.SIGNS | _UNREAD_CUES
+# `negation` affirms a finding that one of these, or a final `ANSWER_CUES`, may deny.
+UNREAD_DENIAL_WORDS: Final = _UNREAD_CUES | parse_tokens("complaining yes")
 # These limit a denial to another time or degree: "no seizure until today", "no chest pain like this".
 _EXCEPTION_WORDS: Final = parse_tokens("until till til except apart aside besides yes")
 _COMPARISON_WORDS: Final = parse_tokens("before like other to")

@@ -140,7 +140,7 @@ class NeuralTrainer(BuiltinTrainer):
         assert isinstance(batch, RoutedNotes)
         if not (batch.terms.row_count and shared["linear_frequencies"].any()):
             return UntrainedWords()
-        return self._get_familiarity(shared).find_rare_emergencies(batch.features)
+        return self._get_familiarity(shared).find_untrained_findings(batch.features, texts)
 
     def export_personal(self) -> Tensors:
         return {**super().export_personal(), **({} if self._head is None else {"head": self._head})}

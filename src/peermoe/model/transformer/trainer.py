@@ -416,7 +416,7 @@ class TransformerTrainer(SamplingTrainer):
         if (cached := self._familiarity) is None or cached[0] is not shared:
             is_acuity = bool(find_urgent_indices(self._spec.labels))
             cached = self._familiarity = shared, FamiliarityTest(shared, self._input_options, is_acuity)
-        return cached[1].find_rare_emergencies(batch.routed.features)
+        return cached[1].find_untrained_findings(batch.routed.features, texts)
 
     def score_other_readings(
         self,
