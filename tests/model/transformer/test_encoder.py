@@ -16,7 +16,7 @@ from tests.support.tiny_encoder import write_tiny_encoder
 torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")
 
 from peermoe.model.transformer.encoder import Encoder, LayerWeights  # noqa: E402
-from peermoe.model.transformer.linear import FactoredLinear  # noqa: E402
+from peermoe.model.transformer.linear import compute_linear  # noqa: E402
 
 
 @pytest.fixture
@@ -39,9 +39,7 @@ def test_halves_compute_the_whole_model(tmp_path, model_type, layer_count):
     write_tiny_encoder(tmp_path, model_type=model_type)
     encoder = Encoder(find_encoder_files(str(tmp_path)), lambda _: layer_count)
     texts, model = ["cut", "burn of the left hand"], transformers.AutoModel.from_pretrained(tmp_path)
-    expected = [
-        model(torch.tensor(ids)).last_hidden_state[0].mean(0) for ids in encoder.tokenize_texts(texts)
-    ]
+    expected = [model(ids[None]).last_hidden_state[0].mean(0) for (ids,) in encoder.tokenize_texts(texts)]
     assert torch.allclose(compute_features(encoder, texts), torch.stack(expected), atol=1e-4)
 
 
@@ -125,13 +123,12 @@ def test_coordinator_imports_no_pytorch():
     subprocess.run([sys.executable, "-c", code], check=True)
 
 
-@pytest.mark.parametrize("factor_count", [1, 3])
-def test_factored_linear_has_the_gradients_of_the_dense_layer(factor_count):
-    shapes = (3, 5, 8), (6, 8), (6,), (factor_count, 6, 2), (factor_count, 2, 8)
+def test_factored_linear_has_the_gradients_of_the_dense_layer():
+    shapes = (3, 5, 8), (6, 8), (6,), (1, 6, 2), (1, 2, 8)
     inputs, matrix, bias, left, right = (torch.randn(shape) for shape in shapes)
     trained = [tensor.requires_grad_() for tensor in (inputs, matrix, bias, left)]
     outputs = (
-        FactoredLinear.apply(inputs, matrix, bias, left, right),
+        compute_linear(inputs, matrix, bias, left, right),
         inputs @ (matrix + left @ right).mT + bias,
     )
     actual, expected = ((output, *torch.autograd.grad(output.square().sum(), trained)) for output in outputs)

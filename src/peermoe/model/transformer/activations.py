@@ -4,7 +4,7 @@ import threading
 from collections.abc import Sequence
 from typing import Final
 
-from peermoe.model.transformer.encoder import Encoder, States
+from peermoe.model.transformer.encoder import Encoder, Windows
 
 # About 6,500 notes of 25 tokens with MiniLM. A clinic with more encodes the others again when it needs them.
 _MAX_CACHE_BYTES: Final = 128 << 20
@@ -17,10 +17,10 @@ class ActivationCache:
         self._encoder = encoder
         self._uses_bfloat16 = uses_bfloat16
         self._lock = threading.Lock()
-        self._entries: dict[str, States] = {}
+        self._entries: dict[str, Windows] = {}
         self._byte_count = 0
 
-    def load_states(self, texts: Sequence[str]) -> list[States]:
+    def load_states(self, texts: Sequence[str]) -> list[Windows]:
         with self._lock:
             missing = [text for text in dict.fromkeys(texts) if text not in self._entries]
             computed = self._encoder.compute_states(
@@ -37,5 +37,5 @@ class ActivationCache:
             return result
 
 
-def _count_bytes(states: States) -> int:
+def _count_bytes(states: Windows) -> int:
     return sum(window.nbytes for window in states)

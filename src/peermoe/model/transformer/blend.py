@@ -38,7 +38,7 @@ class BlendedTrainer(TransformerTrainer):
         return notes.is_uniform & ~notes.get_validation_mask(shared)
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        return self._select_builtin_experts(round_number, shared)
+        return self._builtin.select_experts(round_number, shared)
 
     def train_experts(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader

@@ -19,7 +19,7 @@ from torch import Tensor, nn
 from peermoe.errors import InputError
 from peermoe.model.protocol import Shapes
 from peermoe.model.transformer.files import EncoderFiles
-from peermoe.model.transformer.linear import FactoredLinear
+from peermoe.model.transformer.linear import compute_linear, pack_matrix
 from peermoe.model.transformer.options import LAYER_PREFIX
 
 # oneDNN, and PyTorch's wrapper of it, cache a kernel for each shape of a bfloat16 product. Only the layers
@@ -32,15 +32,13 @@ _WINDOW_LENGTH: Final = 128
 _MAX_WINDOW_COUNT: Final = 8
 # No windows of a vocabulary's words are longer, so the tokenizer need not read the rest.
 _MAX_TEXT_LENGTH: Final = 16 * _WINDOW_LENGTH * _MAX_WINDOW_COUNT
-# With padding. Larger batches are no faster, and their activations take more memory.
-_MAX_BATCH_TOKEN_COUNT: Final = 768
+# With padding. Larger batches are no faster, and the allocator would map each of their arrays anew.
+_MAX_BATCH_TOKEN_COUNT: Final = 320
 _PROBE_TEXTS: Final = ("fever", "fell from a ladder, and has pain in the left wrist")
 
-# The token ids of each window of a note.
-Windows = list[list[int]]
-# The lower layers' output for each window of a note, of shape (tokens, width).
-States = list[Tensor]
-# The `left` and `right` of the product that is added to a matrix, as `FactoredLinear` takes them.
+# For each window of a note: its token ids, or the lower layers' output of shape (tokens, width).
+Windows = list[Tensor]
+# The `left` and `right` of the product that is added to a matrix, as `compute_linear` takes them.
 FactorPairs = Mapping[str, tuple[Tensor, Tensor]]
 
 
@@ -66,13 +64,18 @@ class _Runner:
     def __init__(self, model: nn.Module, layers_path: str, returns_tuple: bool) -> None:
         shared_tensors = {id(tensor): tensor for tensor in chain(model.parameters(), model.buffers())}
         self._model = copy.deepcopy(model, shared_tensors)
-        self._layers_path, self._returns_tuple = layers_path, returns_tuple
+        self._returns_tuple = returns_tuple
         self._active_layers = range(0)
         self._states: Tensor | None = None
         self._factors: FactorPairs = {}
         layers = self._model.get_submodule(layers_path)
         for index, layer in enumerate(layers.children()):
             layer.forward = partial(self._run_layer, index, layer.forward)
+        self._parameter_slots = {
+            f"{LAYER_PREFIX}{module_name}.{name}": (module._parameters, name, tensor)
+            for module_name, module in layers.named_modules()
+            for name, tensor in module.named_parameters(recurse=False)
+        }
         for name, module in layers.named_modules():
             if isinstance(module, nn.Linear):
                 module.forward = partial(self._run_linear, f"{LAYER_PREFIX}{name}.weight", module)  # type: ignore[method-assign]
@@ -86,23 +89,26 @@ class _Runner:
             self._states = states
         return (self._states, None) if self._returns_tuple else self._states
 
-    def _run_linear(self, name: str, module: nn.Linear, inputs: Tensor) -> Any:
-        dtype = torch.bfloat16 if torch.is_autocast_enabled("cpu") else torch.float32
-        operands = inputs, module.weight, module.bias, *self._factors.get(name, (None, None))
-        return FactoredLinear.apply(*(None if tensor is None else tensor.to(dtype) for tensor in operands))  # type: ignore[no-untyped-call]
+    def _run_linear(self, name: str, module: nn.Linear, inputs: Tensor) -> Tensor:
+        operands: Sequence[Any] = inputs, module.weight, module.bias, *self._factors.get(name, ())
+        if torch.is_autocast_enabled("cpu"):
+            operands = [None if tensor is None else tensor.bfloat16() for tensor in operands]
+        return compute_linear(*operands)
+
+    def _set_parameters(self, parameters: Mapping[str, Any]) -> None:
+        """The others become the pretrained ones. `functional_call` takes a tenth of a prediction's time."""
+        for name, (slots, key, pretrained) in self._parameter_slots.items():
+            slots[key] = parameters.get(name, pretrained)
 
     def run_layers(
         self, layers: range, token_ids: Tensor, mask: Tensor, states: Tensor | None, weights: LayerWeights
     ) -> Tensor:
         """Return the output of the last of `layers`. `states` is the input of the first, unless that is 0."""
         self._active_layers, self._states, self._factors = layers, states, weights.factors
-        parameters = {
-            f"{self._layers_path}.{name.removeprefix(LAYER_PREFIX)}": tensor
-            for name, tensor in weights.parameters.items()
-        }
-        inputs = {"input_ids": token_ids, "attention_mask": mask}
+        self._set_parameters(weights.parameters)
         with torch.autocast("cpu", torch.bfloat16, weights.uses_bfloat16, cache_enabled=False):
-            output = torch.func.functional_call(self._model, parameters, (), inputs, tie_weights=False)
+            output = self._model(input_ids=token_ids, attention_mask=mask)
+        self._set_parameters({})
         captured, self._states, self._factors = self._states, None, {}
         return output.last_hidden_state if captured is states else captured  # type: ignore[return-value]
 
@@ -136,6 +142,9 @@ class Encoder:
                 for name, module in layers[index].named_modules()
                 if isinstance(module, nn.Linear)
             ]
+            for module in nn.ModuleList(layers[: self._upper_layers.start]).modules():
+                if isinstance(module, nn.Linear):
+                    pack_matrix(module.weight)
             self.width = self._check_halves(layers[-1])
         except InputError:
             raise
@@ -179,13 +188,13 @@ class Encoder:
                 f"{type(model).__name__} is not an encoder with a list of layers and a pad token"
             )
         self._model: nn.Module = model.eval().requires_grad_(False)
-        self._layers_path = paths[0]
+        self._layers_path, self._pad_token_id = paths[0], self._tokenizer.pad_token_id
 
     def _check_halves(self, layer: nn.Module) -> int:
         """Return the width of the features. Raises ValueError unless the halves compute the whole model."""
         notes, outputs = self.tokenize_texts(_PROBE_TEXTS), []
         with layer.register_forward_hook(lambda _module, _inputs, output: outputs.append(output)):
-            expected = [self._model(torch.tensor(note)).last_hidden_state[0].mean(0) for note in notes]
+            expected = [self._model(note[0][None]).last_hidden_state[0].mean(0) for note in notes]
         self._returns_tuple = isinstance(outputs[0], tuple)
         weights = LayerWeights(self.parameters, {}, False)
         features = self.compute_features(self.compute_states(notes, False), weights)
@@ -205,21 +214,22 @@ class Encoder:
             )
         notes: list[Windows] = [[] for _ in texts]
         for row, token_ids in zip(encoded["overflow_to_sample_mapping"], encoded["input_ids"], strict=True):
-            notes[row].append(token_ids)
+            notes[row].append(torch.tensor(token_ids))
         return [windows[:_MAX_WINDOW_COUNT] for windows in notes]
 
-    def compute_states(self, notes: Sequence[Windows], uses_bfloat16: bool) -> list[States]:
-        windows = [torch.tensor(token_ids) for note in notes for token_ids in note]
+    @torch.no_grad()
+    def compute_states(self, notes: Sequence[Windows], uses_bfloat16: bool) -> list[Windows]:
+        windows = list(chain.from_iterable(notes))
         layers, weights = range(self._upper_layers.start), LayerWeights({}, {}, uses_bfloat16)
         states: dict[int, Tensor] = {}
-        for indices, token_ids, mask in _iterate_batches(windows, self._tokenizer.pad_token_id):
+        for indices, token_ids, mask in _iterate_batches(windows, self._pad_token_id):
             output = self._get_runner().run_layers(layers, token_ids, mask, None, weights)
             states |= {index: row[: len(windows[index])] for index, row in zip(indices, output, strict=True)}
         ordered = (states[index] for index in range(len(windows)))
         return [[next(ordered) for _ in note] for note in notes]
 
     def compute_features(
-        self, notes: Sequence[States], weights: LayerWeights, factor_indices: Tensor | None = None
+        self, notes: Sequence[Windows], weights: LayerWeights, factor_indices: Tensor | None = None
     ) -> Tensor:
         """Return each note's mean output, of shape (notes, width). `notes` must not be empty.
 
@@ -228,12 +238,16 @@ class Encoder:
         windows = list(chain.from_iterable(notes))
         rows = torch.tensor([row for row, note in enumerate(notes) for _ in note])
         sums = torch.zeros(len(notes), 1)
-        for indices, states, mask in _iterate_batches(windows, 0):
-            token_ids, batch_weights = torch.zeros_like(mask), weights
+        has_states = windows[0].is_floating_point()
+        layers = self._upper_layers if has_states else range(self._upper_layers.stop)
+        for indices, inputs, mask in _iterate_batches(windows, 0 if has_states else self._pad_token_id):
+            token_ids, states, batch_weights = inputs, None, weights
+            if has_states:
+                token_ids = torch.zeros_like(mask)
+                states = inputs.to(torch.bfloat16 if weights.uses_bfloat16 else torch.float32)
             if factor_indices is not None:
                 batch_weights = weights.select_factors(factor_indices[rows[indices]])
-            states = states.to(torch.bfloat16 if weights.uses_bfloat16 else torch.float32)
-            output = self._get_runner().run_layers(self._upper_layers, token_ids, mask, states, batch_weights)
+            output = self._get_runner().run_layers(layers, token_ids, mask, states, batch_weights)
             window_sums = (output.float() * mask[:, :, None]).sum(1)
             sums = sums.expand(-1, output.shape[2]).index_add(0, rows[indices], window_sums)
         return sums / torch.tensor([[sum(map(len, note))] for note in notes])
@@ -250,7 +264,7 @@ def _iterate_batches(windows: Sequence[Tensor], padding: int) -> Iterator[tuple[
     order = sorted(range(len(windows)), key=lambda index: -len(windows[index]))
     while order:
         length = len(windows[order[0]])
-        count = _MAX_BATCH_TOKEN_COUNT // length
+        count = _MAX_BATCH_TOKEN_COUNT * (2 if torch.is_grad_enabled() else 1) // length
         indices, order = order[:count], order[count:]
         batch = [windows[index] for index in indices]
         mask = torch.arange(length) < torch.tensor(list(map(len, batch)))[:, None]

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+import torch
 
 from peermoe.model.protocol import Vector
 from peermoe.model.transformer.activations import ActivationCache
@@ -35,6 +36,7 @@ class FeatureCache:
         version, entries = self._composer.get_version_number(general), self._entries
         return [t for t in texts if t not in entries or entries[t].computed_version != version]
 
+    @torch.no_grad()
     def compute_features(self, texts: Sequence[str], general: Expert) -> None:
         if texts:
             weights = self._composer.compose_weights(general, None, self._uses_bfloat16)

@@ -11,7 +11,7 @@ from peermoe.model.basis import Basis
 from peermoe.model.builtin.features import Indices
 from peermoe.model.deltas import expand_change
 from peermoe.model.protocol import Tensors, Vector
-from peermoe.model.transformer.encoder import Encoder, LayerWeights, States
+from peermoe.model.transformer.encoder import Encoder, LayerWeights, Windows
 from peermoe.model.transformer.options import BUILTIN_WEIGHTS, HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
 from peermoe.model.transformer.weights import Expert, read_change
 
@@ -23,7 +23,7 @@ _HEAD_RATE: Final = 3.5
 
 @dataclass(frozen=True)
 class Examples:
-    states: Sequence[States]
+    states: Sequence[Windows]
     labels: Indices
     # The part of the logits that the encoder does not compute, of shape (labels, notes).
     offsets: Vector

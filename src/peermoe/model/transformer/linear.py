@@ -1,29 +1,51 @@
 """A linear layer with a low-rank change of its matrix. See journal/transformer-speed.md."""
 
-from typing import Any
+from typing import Any, Final
 
 import torch
 from torch import Tensor
 
+_HAS_ONEDNN: Final[bool] = torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
+# oneDNN chooses a packed layout for this many tokens. It serves any number.
+_TYPICAL_TOKEN_COUNT: Final = 64
+
+
+def pack_matrix(matrix: Tensor) -> None:
+    """Attach a copy in oneDNN's layout, into which each product would otherwise convert `matrix`."""
+    if _HAS_ONEDNN:
+        vars(matrix)["packed"] = torch.ops.mkldnn._reorder_linear_weight(matrix, _TYPICAL_TOKEN_COUNT)
+
 
 def _multiply_matrix(inputs: Tensor, matrix: Tensor, bias: Tensor | None = None) -> Tensor:
     """PyTorch's default for float32 is MKL, which has half of oneDNN's speed on AMD's processors."""
-    if not torch.backends.mkldnn.is_available():  # type: ignore[no-untyped-call]
+    if not _HAS_ONEDNN:
         return torch.nn.functional.linear(inputs, matrix, bias)
-    product: Tensor = torch.ops.mkldnn._linear_pointwise(inputs, matrix, bias, "none", [], "")
+    matrix = getattr(matrix, "packed", matrix)
+    product: Tensor = torch.ops.mkldnn._linear_pointwise.default(inputs, matrix, bias, "none", [], "")
     return product
 
 
 def _add_product(outputs: Tensor, hidden: Tensor, factor: Tensor) -> None:
-    outputs.view(len(hidden), -1, outputs.shape[-1]).baddbmm_(hidden, factor)
+    outputs.view(hidden.shape[0], -1, outputs.shape[-1]).baddbmm_(hidden, factor)
 
 
-class FactoredLinear(torch.autograd.Function):
-    """`inputs @ (matrix + left @ right).T + bias`, without a gradient for `right`.
+def compute_linear(
+    inputs: Tensor, matrix: Tensor, bias: Tensor | None, left: Tensor | None = None, right: Any = None
+) -> Tensor:
+    """Return `inputs @ (matrix + left @ right).T + bias`. `right` gets no gradient.
 
-    The factors' first axis has one entry, or one for each entry along the first axis of `inputs`.
-    Autograd would allocate and add a further array of the output's size in each direction.
+    The factors' first axis has one entry or, without gradients, one for each along that of `inputs`.
     """
+    if torch.is_grad_enabled():
+        return _FactoredLinear.apply(inputs, matrix, bias, left, right)  # type: ignore[no-untyped-call,no-any-return]
+    outputs = _multiply_matrix(inputs, matrix, bias)
+    if left is not None:
+        _add_product(outputs, inputs.reshape(left.shape[0], -1, inputs.shape[-1]).bmm(right.mT), left.mT)
+    return outputs
+
+
+class _FactoredLinear(torch.autograd.Function):
+    """Autograd would allocate and add a further array of the output's size in each direction."""
 
     @staticmethod
     def forward(
@@ -31,22 +53,26 @@ class FactoredLinear(torch.autograd.Function):
     ) -> Tensor:
         outputs, hidden = _multiply_matrix(inputs, matrix, bias), None
         if left is not None:
-            hidden = inputs.reshape(len(left), -1, inputs.shape[-1]) @ right.mT
-            _add_product(outputs, hidden, left.mT)
+            hidden = _multiply_matrix(inputs.flatten(0, -2), right[0])
+            _add_product(outputs, hidden[None], left.mT)
         # Only a matrix of full rank is trained itself.
         context.save_for_backward(inputs if matrix.requires_grad else None, matrix, left, right, hidden)
         return outputs
 
     @staticmethod
     def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
-        (gradient,), (inputs, matrix, left, right, hidden) = output_gradients, context.saved_tensors
+        inputs, matrix, left, right, hidden = context.saved_tensors
         needs_inputs, _, needs_bias, needs_left, _ = context.needs_input_grad
-        rows = gradient.reshape(1 if left is None else len(left), -1, gradient.shape[-1])
-        input_gradient = None
+        rows, input_gradient = output_gradients[0].flatten(0, -2), None
         if needs_inputs:
-            input_gradient = _multiply_matrix(rows, matrix.T).view(*gradient.shape[:-1], -1)
+            input_gradient = _multiply_matrix(rows, matrix.T).view(*output_gradients[0].shape[:-1], -1)
             if left is not None:
-                _add_product(input_gradient, rows @ left, right)
-        matrix_gradient = None if inputs is None else rows.flatten(0, 1).T @ inputs.flatten(0, -2)
-        bias_gradient = rows.sum((0, 1)) if needs_bias else None
-        return input_gradient, matrix_gradient, bias_gradient, rows.mT @ hidden if needs_left else None, None
+                _add_product(input_gradient, _multiply_matrix(rows, left[0].T)[None], right)
+        return (
+            input_gradient,
+            None if inputs is None else rows.T @ inputs.flatten(0, -2),
+            rows.sum(0) if needs_bias else None,
+            # The transposed product is four times as fast.
+            _multiply_matrix(hidden.T, rows.T).T[None] if needs_left else None,
+            None,
+        )

@@ -22,7 +22,7 @@ from peermoe.model.builtin.notes import Notes, RoutedNotes, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import GENERAL_EXPERT
-from peermoe.model.builtin.statistics import GATE_UPDATE_COUNT, build_update, detect_uninformative_labels
+from peermoe.model.builtin.statistics import build_update, detect_uninformative_labels
 from peermoe.model.builtin.trainer import BuiltinTrainer
 from peermoe.model.ignored import ScoredReading, UntrainedWords
 from peermoe.model.prediction import UNTRAINED_MODEL
@@ -41,7 +41,7 @@ from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
 from peermoe.model.transformer import forward, initial_head, personal
 from peermoe.model.transformer.activations import ActivationCache
 from peermoe.model.transformer.cohort import COHORT_EXPERT, list_common_experts
-from peermoe.model.transformer.encoder import States, has_bfloat16_instructions
+from peermoe.model.transformer.encoder import Windows, has_bfloat16_instructions
 from peermoe.model.transformer.features import FeatureCache
 from peermoe.model.transformer.fine_tuning import Examples
 from peermoe.model.transformer.local_update import LocalTraining
@@ -68,7 +68,7 @@ _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 _SIGNATURE_BIAS_SHARE: Final = np.float32(0.5)
 # Notes per step of `precompute_round`, for whose end an opening round waits, and per step of a prediction.
 _PRECOMPUTATION_STEP_LENGTH: Final = 24
-_PREDICTION_STEP_LENGTH: Final = 64
+_PREDICTION_STEP_LENGTH: Final = 512
 # It separates the exported personal tensors from those of the built-in model.
 _PERSONAL_PREFIX: Final = "transformer."
 
@@ -176,7 +176,7 @@ class TransformerTrainer(SamplingTrainer):
     def list_incompatible_columns(self, shared: Tensors) -> list[str]:
         return self._builtin.list_incompatible_columns(shared)
 
-    def _load_states(self, notes: TrainingNotes, rows: Indices) -> list[States]:
+    def _load_states(self, notes: TrainingNotes, rows: Indices) -> list[Windows]:
         return self._activations.load_states(notes.select_texts(rows))
 
     def _create_generator(self, *key: object) -> np.random.Generator:
@@ -221,20 +221,11 @@ class TransformerTrainer(SamplingTrainer):
     # Training
 
     def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        experts = set(self._select_builtin_experts(round_number, shared))
-        if self._options.routed_experts_per_round and shared["update_count"][0] >= GATE_UPDATE_COUNT:
+        experts = set(self._builtin.select_experts(round_number, shared))
+        if self._options.routed_experts_per_round and shared[initial_head.FEATURE_MEAN].any():
             experts.add(COHORT_EXPERT)
         selected = self._list_rows(round_number, shared, sorted(experts))
         return {expert: len(rows) for expert, rows in selected.items()}
-
-    def _select_builtin_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
-        counts, is_gate_fitted = (
-            self._builtin.select_experts(round_number, shared),
-            shared["update_count"][0] >= GATE_UPDATE_COUNT,
-        )
-        return {
-            expert: count for expert, count in counts.items() if is_gate_fitted or expert == GENERAL_EXPERT
-        }
 
     def _list_rows(self, round_number: int, shared: Tensors, experts: Iterable[int]) -> dict[int, Indices]:
         selected = {
@@ -383,11 +374,11 @@ class TransformerTrainer(SamplingTrainer):
         assert isinstance(batch, TransformerBatch)
         encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
         probabilities = np.empty((len(routes), len(self._spec.labels)), np.float32)
-        order = np.argsort(routes, kind="stable")
+        order = np.argsort(list(map(len, batch.texts)), kind="stable")
         for start in range(0, len(order), _PREDICTION_STEP_LENGTH):
             rows = order[start : start + _PREDICTION_STEP_LENGTH]
-            states = encoder.compute_states(encoder.tokenize_texts([batch.texts[row] for row in rows]), False)
-            features = self._composer.compute_features(states, routes[rows], experts, False)
+            windows = encoder.tokenize_texts([batch.texts[row] for row in rows])
+            features = self._composer.compute_features(windows, routes[rows], experts, False)
             features -= shared[initial_head.FEATURE_MEAN]
             design = create_design(batch.routed, rows, shared)
             logits = forward.compute_logits(features, design, routes[rows], shared, experts.__getitem__)

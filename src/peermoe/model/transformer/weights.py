@@ -14,7 +14,8 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.protocol import Vector
-from peermoe.model.transformer.encoder import Encoder, FactorPairs, LayerWeights, States
+from peermoe.model.transformer.encoder import Encoder, FactorPairs, LayerWeights, Windows
+from peermoe.model.transformer.linear import pack_matrix
 
 # A matrix may be a FactoredMatrix, whose initial weights are zero.
 Expert = Mapping[str, Any]
@@ -88,10 +89,13 @@ class WeightComposer:
 
     @torch.no_grad()
     def compute_features(
-        self, states: Sequence[States], routes: Indices, experts: Mapping[int, Expert], uses_bfloat16: bool
+        self, states: Sequence[Windows], routes: Indices, experts: Mapping[int, Expert], uses_bfloat16: bool
     ) -> Vector:
         """Notes share batches whatever their routes, unless their routed expert has a dense change."""
         general = experts[GENERAL_EXPERT]
+        if (routes == routes[0]).all():
+            weights = self.compose_weights(general, experts[routes[0]] if routes[0] else None, uses_bfloat16)
+            return self.encoder.compute_features(states, weights).numpy()
         base = self.compose_weights(general, None, uses_bfloat16)
         features, factored = np.empty((len(routes), self.encoder.width), np.float32), {}
         for expert in np.unique(routes).tolist():
@@ -122,6 +126,8 @@ class WeightComposer:
                 summed = {
                     name: _add_change(pretrained[name], read_change(general[name])) for name in pretrained
                 }
+                for name in self.encoder.matrix_names:
+                    pack_matrix(summed[name])
                 self._versions[id(general)] = _Version(general, next(self._numbers), {False: summed})
             self._versions.move_to_end(id(general))
             if len(self._versions) > _CACHED_VERSION_COUNT:
