@@ -245,3 +245,15 @@ async def test_bundle_that_is_behind_keeps_no_weights_beyond_the_memory_limit(tm
             assert tracemalloc.get_traced_memory()[0] < 2.5 * file_size
     finally:
         tracemalloc.stop()
+
+
+async def test_only_a_provisional_fit_is_repeated_after_the_precomputation(clinic):
+    fit_counts = []
+    clinic.trainer.has_provisional_fit = True
+    await clinic.install_heads(clinic.chains.commit_version(0))
+    for _ in range(3):
+        await clinic.latest.refresh_bundle()
+        fit_counts.append(clinic.trainer.fit_count)
+        clinic.trainer.has_provisional_fit = False
+        clinic.training.expire_provisional_fit()
+    assert fit_counts == [2, 3, 3]

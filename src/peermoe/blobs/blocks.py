@@ -42,6 +42,8 @@ class Blocks(msgspec.Struct, frozen=True, array_like=True):
 
     def add_values(self, vector: Vector, coefficient: float = 1.0) -> NDArray[np.intp] | slice:
         """Add `coefficient` x the values to `vector`, and return the indices of their blocks."""
+        if not self.edges and self == NO_BLOCKS:
+            return slice(0)
         encoding = read_encoding(self.values)
         start, stop = _RUN.unpack(self.edges) if len(self.edges) == _RUN.size else (0, 0)
         if start < stop <= count_blocks(vector.size):
@@ -64,6 +66,8 @@ class Blocks(msgspec.Struct, frozen=True, array_like=True):
 
     def read_range(self, elements: slice, element_count: int) -> Vector | None:
         """Return `elements` of float32 blocks, or None if they are all zero."""
+        if not self.edges:
+            return None
         indices, block_range = self.list_indices(element_count), get_block_range(elements)
         rows = slice(*np.searchsorted(indices, (block_range.start, block_range.stop)))
         blocks = np.frombuffer(self.values, "<f4", offset=HEADER.size).reshape(len(indices), BLOCK_LENGTH)[

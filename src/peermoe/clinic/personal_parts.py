@@ -26,6 +26,8 @@ class Fit(NamedTuple):
     has_notes: bool = False
     # None also if an earlier process has made the fit.
     notes: LoadedNotes | None = None
+    # The trainer's `has_provisional_fit`: it has approximated what its precomputation will compute.
+    is_provisional: bool = False
 
 
 class PersonalParts:
@@ -39,6 +41,7 @@ class PersonalParts:
         with contextlib.suppress(Exception):
             self.initial = copy_personal_parts(trainer)
         self.fit: Fit | None = None
+        self.expired_fit: Fit | None = None
         self._trainer = trainer
         self._create_trainer = create_trainer
         self._genesis = genesis
@@ -54,7 +57,7 @@ class PersonalParts:
             # A restart must not advance a fit that depends on its past, nor repeat one on a smaller sample.
             is_current = notes.is_provisional or not has_stateless_fit(self._trainer)
         else:
-            is_current = notes is fit.notes
+            is_current = notes is fit.notes and fit is not self.expired_fit
         return fit if is_current else None
 
     def restore_fit(self, digests: Mapping[int, str], personal: Tensors, has_notes: bool) -> None:
@@ -91,9 +94,12 @@ class PersonalParts:
         elif is_personalised and notes:
             personalise_until_converged(trainer, shared, read_versions.load_tensors)
         personal = copy_personal_parts(trainer)
-        self.fit = Fit(
-            list_digests(read_versions), personal, self._create_predictor(personal), has_notes, notes
+        predictor, is_provisional = (
+            self._create_predictor(personal),
+            getattr(trainer, "has_provisional_fit", False),
         )
+        self.fit = Fit(list_digests(read_versions), personal, predictor, has_notes, notes, is_provisional)
+        self.expired_fit = None
         return self.fit
 
     def _import_parts(self, personal: Tensors) -> None:

@@ -54,6 +54,7 @@ class RoundPrecomputation:
         while self._is_idle() and self._get_round_number() == closed_round:
             if is_finished:
                 await self._training.adopt_notes(notes)
+                self._training.expire_provisional_fit()
                 return True
             is_finished = bool(await self._training.run_trainer(partial(next, steps, True)))
         return False

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import threading
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
@@ -116,6 +115,12 @@ class Training:
     def withdraw_fit(self) -> None:
         """After a rollback, a fit that depends on its past must start again."""
         self._is_fit_withdrawn = True
+
+    def expire_provisional_fit(self) -> None:
+        """Call this once the trainer's caches are filled, with which it fits exactly."""
+        if (fit := self._personal.fit) and fit.is_provisional:
+            self._personal.expired_fit = fit
+            self._model.changed.notify_waiters()
 
     def find_fit(self, versions: Mapping[int, ServedVersion], checks_notes: bool = True) -> Fit | None:
         """Return personal parts for `versions`, if they need no work."""
@@ -266,9 +271,9 @@ class Training:
         await self._wait_for_used_experts()
         with self._report_failure():
             await self.adopt_notes(self.ingestion.loaded)
-        bundle, is_superseded = await refresh_bundle(), threading.Event()
+        bundle = await refresh_bundle()
 
-        def compute_report() -> Report:
+        def compute_report() -> Iterator[Report | None]:
             snapshot = Snapshot(bundle.versions.__getitem__ if bundle else model.load_version)
             shared, load_expert, report = snapshot[SHARED].tensors, snapshot.load_tensors, MatchReport()
             if not self.is_personalised:
@@ -282,23 +287,23 @@ class Training:
                 self._loop.call_soon_threadsafe(
                     partial(self.reporter.set_used_experts, experts, is_reported=False)
                 )
-            if closing.signature_request and not is_superseded.is_set():
+            if closing.signature_request:
                 signatures = self.trainer.compute_signatures(shared, load_expert)
                 report = create_signature_report(
                     signatures, closing.signature_request, self._context.genesis.model
                 )
-            if not (bundle and self.adopted):
-                return Report(match_report=report)
-            scores = self.scorer.score_bundle(
-                bundle, self.adopted.test, self.ingestion.train_notes, is_superseded
-            )
-            return dataclasses.replace(scores, match_report=report)
+            scores = Report()
+            if bundle and self.adopted:
+                scores = yield from self.scorer.score_bundle(
+                    bundle, self.adopted.test, self.ingestion.train_notes
+                )
+            yield dataclasses.replace(scores, match_report=report)
 
-        try:
-            return await self.run_trainer(compute_report)
-        finally:
-            # If the next round has cancelled this task, its training must not wait for an unread report.
-            is_superseded.set()
+        # A fit, or the training of a round that has cancelled this task, waits for one step at most.
+        run_step = compute_report().__next__
+        while (result := await self.run_trainer(run_step)) is None:
+            pass
+        return result
 
     async def score_versions(self, expert: int, versions: Sequence[ServedVersion]) -> dict[int, HeldOutScore]:
         """Return each version's score on the held-out notes, by lineage."""

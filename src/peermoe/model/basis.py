@@ -16,8 +16,8 @@ _CONTEXT: Final = "peermoe basis 1"
 _BLOCK_LENGTH: Final = 1 << 16
 # From here, adding each run as a slice is faster than gathering single elements.
 _MIN_SLICED_RANK: Final = 256
-# A basis along a longer axis takes too much memory to keep one for each expert.
-_MAX_CACHED_LENGTH: Final = 2048
+# A basis takes 5 bytes for each index of its axis, so each of the two caches has at most 20 MB.
+_MAX_SHORT_LENGTH, _MAX_LONG_LENGTH = 2048, 16384
 
 
 class VersionTensors(dict[str, Matrix]):
@@ -121,13 +121,15 @@ class Basis:
         return np.lib.stride_tricks.sliding_window_view(np.concatenate([run, run]), self.rank)[offsets]
 
 
-_get_cached_basis: Final = functools.lru_cache(2048)(Basis)
+_get_short_basis, _get_long_basis = (functools.lru_cache(count)(Basis) for count in (2048, 256))
 
 
 def get_basis(
     shape: tuple[int, ...], axis: int, rank: int, seed: int, expert: int, name: str, generation: int = 0
 ) -> Basis:
-    create = _get_cached_basis if get_matrix_shape(shape)[axis] <= _MAX_CACHED_LENGTH else Basis
+    length = get_matrix_shape(shape)[axis]
+    get_cached = _get_short_basis if length <= _MAX_SHORT_LENGTH else _get_long_basis
+    create = get_cached if length <= _MAX_LONG_LENGTH else Basis
     return create(shape, axis, rank, seed, expert, name, generation)
 
 

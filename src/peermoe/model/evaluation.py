@@ -51,7 +51,7 @@ class OutcomeCounts(msgspec.Struct, frozen=True, array_like=True):
 def count_outcomes(
     predictions: Predictions, label_indices: Sequence[int], urgent_indices: Sequence[int]
 ) -> OutcomeCounts:
-    matrix = np.array(evaluate_predictions(predictions, label_indices, urgent_indices).confusion_matrix)
+    matrix = _count_confusions(predictions, label_indices)
     counts = matrix.sum(), matrix.trace(), matrix[:, -1].sum(), matrix[sorted(set(urgent_indices))].sum()
     return OutcomeCounts(*map(int, (*counts, _count_under_triaged(matrix, urgent_indices))))
 
@@ -89,6 +89,13 @@ def _list_columns(predictions: Predictions) -> NDArray[np.intp]:
     return np.where(indices == ABSTAINED, predictions.probabilities.shape[1], indices)
 
 
+def _count_confusions(predictions: Predictions, label_indices: Sequence[int]) -> NDArray[np.int_]:
+    label_count = predictions.probabilities.shape[1]
+    matrix = np.zeros((label_count, label_count + 1), int)
+    np.add.at(matrix, (np.asarray(label_indices), _list_columns(predictions)), 1)
+    return matrix
+
+
 def _mark_under_triage(label_count: int, urgent_indices: Sequence[int]) -> NDArray[np.bool_]:
     """Return the cells of a confusion matrix that are under-triage.
 
@@ -109,10 +116,8 @@ def evaluate_predictions(
 ) -> Evaluation:
     """`label_indices` must not be empty."""
     labels, predicted = np.asarray(label_indices), predictions.label_indices
-    label_count = predictions.probabilities.shape[1]
     is_answered, is_correct = predicted != ABSTAINED, predicted == labels
-    matrix = np.zeros((label_count, label_count + 1), int)
-    np.add.at(matrix, (labels, _list_columns(predictions)), 1)
+    matrix = _count_confusions(predictions, label_indices)
     confidences, outcomes = predictions.probabilities.max(axis=1)[is_answered], is_correct[is_answered]
     bins = np.minimum(confidences * _BIN_COUNT, _BIN_COUNT - 1).astype(int)
     calibration = [

@@ -16,6 +16,7 @@ from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.emergency_list import search_emergency_terms
 from peermoe.model.personalisation import copy_trainer
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
+from peermoe.model.repeated_notes import RepeatedNotes, compute_once
 from peermoe.model.sampling import PART_COUNT, SamplingTrainer, draw_sample
 from peermoe.progress import ProgressCallback, ignore_progress
 from peermoe.text import FilteredText, Readability, TextFilter, Vocabulary
@@ -167,38 +168,37 @@ class FilteredTrainer:
         )
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
+        filtered, removals, *cells = compute_once(texts, self._text_filter, lambda: self._read_notes(texts))
+        batch = self._trainer.route_texts(filtered, shared)
+        return FilteredBatch(filtered, batch, self._mark_trained_words(removals, shared), *cells)
+
+    def _read_notes(self, texts: Sequence[Note]) -> tuple[Sequence[Note], list[list[Removal]], Any, Any]:
+        """Return the fields of a FilteredBatch, but for `trainer_batch`."""
         removals: list[list[Removal]] = [[] for _ in texts]
         unread_columns: list[list[str]] = [[] for _ in texts]
         notes = list(map(self._read_mentions, texts, unread_columns))
-        filtered = list(map(self._filter_note, notes, removals))
+        is_repeated = isinstance(texts, RepeatedNotes)
+        filtered = (RepeatedNotes if is_repeated else list)(map(self._filter_note, notes, removals))
         unusable_cells = {
             row: cells
             for row, note in enumerate(notes)
             if isinstance(note, Record)
             and (cells := [(c.column, c.problem) for c in note.cells if c.problem])
         }
-        self._mark_trained_words(removals, shared)
-        return FilteredBatch(
-            filtered,
-            self._trainer.route_texts(filtered, shared),
-            removals,
-            unusable_cells,
-            {row: columns for row, columns in enumerate(unread_columns) if columns},
-        )
+        return filtered, removals, unusable_cells, {row: c for row, c in enumerate(unread_columns) if c}
 
-    def _mark_trained_words(self, removals: Sequence[list[Removal]], shared: Tensors) -> None:
+    def _mark_trained_words(self, removals: list[list[Removal]], shared: Tensors) -> list[list[Removal]]:
         """A word that other clinics' vocabularies keep may be a finding, however long the note is."""
         if not (select_words := getattr(self._trainer, "select_trained_words", None)):
-            return
+            return removals
         words = {word for items in removals for item in items for word in item.result.unknown_words}
         trained = select_words([word for word in words if not find_word_kind(fold_word(word))], shared)
-        for items in removals if trained else ():
-            items[:] = [
-                item
-                if trained.isdisjoint(item.result.unknown_words)
-                else item._replace(may_hide_finding=True)
-                for item in items
-            ]
+
+        def mark_removal(item: Removal) -> Removal:
+            is_untrained = trained.isdisjoint(item.result.unknown_words)
+            return item if is_untrained else item._replace(may_hide_finding=True)
+
+        return [list(map(mark_removal, items)) for items in removals] if trained else removals
 
     def predict_batch(self, batch: FilteredBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         return self._trainer.predict_batch(batch.trainer_batch, shared, experts)

@@ -16,9 +16,8 @@ class Entry:
     # Of the tensors that are no views of `content`.
     copied_bytes: int = 0
 
-    @property
-    def size(self) -> int:
-        return len(self.content) + self.copied_bytes
+    def __post_init__(self) -> None:
+        self.size = len(self.content) + self.copied_bytes
 
 
 class MemoryCache:
@@ -41,11 +40,11 @@ class MemoryCache:
         with self._lock:
             entries = self._entries
             entries.pop(key, None)
+            used_bytes = entry.size + sum(other.size for other in entries.values())
             # The most recent entry goes last, because another thread may be reading it.
-            keys = list(entries)
+            keys = list(entries) if used_bytes > limit_bytes else []
             keys[:-1] = sorted(keys[:-1], key=lambda k: k[0] in self.hot_experts and bool(entries[k].tensors))
             entries[key] = entry
-            used_bytes = sum(other.size for other in entries.values())
             while keys and used_bytes > limit_bytes:
                 used_bytes -= entries.pop(keys.pop(0)).size
 

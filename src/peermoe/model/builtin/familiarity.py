@@ -82,6 +82,7 @@ class FamiliarityTest:
         self._options, self._is_acuity = options, is_acuity
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
+        self._sorted_tables = [(np.linspace(0, 1, len(t) - 1), np.sort(t[1:])) for t in self._tables]
         self._term_frequencies: dict[str, tuple[float, float]] = {}
         self._trained_phrases: dict[tuple[bytes, bytes], bool] = {}
         # The estimate is the minimum of four buckets: two tables, for the word and for its stem.
@@ -113,7 +114,8 @@ class FamiliarityTest:
     def _compute_collision_bound(self, bucket_count: int) -> float:
         """Return what the minimum of `bucket_count` random buckets exceeds at `_COLLISION_RATE`."""
         quantile = 1 - _COLLISION_RATE ** (1 / bucket_count)
-        return min(float(np.quantile(table[1:], quantile)) for table in self._tables)
+        # `np.quantile` takes ten times as long, for each shared version.
+        return min(float(np.interp(quantile, *table)) for table in self._sorted_tables)
 
     def _estimate_frequencies(self, terms: Hashes) -> Vector:
         first, second = (

@@ -221,7 +221,8 @@ def _hash_tokens(tokens: Sequence[bytes]) -> Hashes:
     return np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
 
 
-def hash_phrase(words: Sequence[bytes], options: Options) -> Hashes:
+@functools.lru_cache(4096)
+def hash_phrase(words: tuple[bytes, ...], options: Options) -> Hashes:
     """Return the terms of `words`, both affirmed and negated."""
     tokens = [_SEPARATOR, *words] * 2
     polarities = np.array([AFFIRMED, NEGATED], np.uint8).repeat(len(words) + 1)

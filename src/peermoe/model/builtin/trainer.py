@@ -50,6 +50,7 @@ from peermoe.model.protocol import (
     Tensors,
     Vector,
 )
+from peermoe.model.repeated_notes import compute_once
 from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
 from peermoe.progress import ProgressCallback, ignore_progress
 
@@ -251,7 +252,7 @@ class BuiltinTrainer(SamplingTrainer):
         return HeldOutScore(len(rows), float(compute_losses(logits, self._notes.labels[rows]).sum()))
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
-        batch = Texts(texts, self._columns, self._options)
+        batch = compute_once(texts, self._options, lambda: Texts(texts, self._columns, self._options))
         routed = batch.route_notes(shared, self._update_local_columns(shared))
         if not (self._columns[1:] and shared["linear_frequencies"].any()):
             return routed
