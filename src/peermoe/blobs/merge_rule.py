@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
@@ -129,7 +129,8 @@ def _limit_influence(
         influences[inputs[index].clinic] += values[index] * inputs[index].norm
     limited = values.copy()
     for index in indices:
-        limited[index] *= limit / max(influences[inputs[index].clinic], limit)
+        if (influence := influences[inputs[index].clinic]) > limit:
+            limited[index] *= limit / influence
     return limited
 
 
@@ -144,14 +145,14 @@ def compute_present_share(present: Iterable[tuple[str, int]], absent: Iterable[t
     return present_count / (present_count + absent_count)
 
 
-def _sum_clinic_counts(counts: Iterable[tuple[str, int]]) -> Counter[str]:
-    totals = Counter[str]()
+def _sum_clinic_counts(counts: Iterable[tuple[str, int]]) -> dict[str, int]:
+    totals = defaultdict[str, int](int)
     for clinic, count in counts:
         totals[clinic] += count
     return totals
 
 
-def _compute_count_limit(totals: Counter[str]) -> int:
+def _compute_count_limit(totals: dict[str, int]) -> int:
     return _MAX_COUNT_RATIO * statistics.median_low(totals.values())
 
 
@@ -190,7 +191,7 @@ def _estimate_typical_norm(inputs: Sequence[MergeInput], context: NormContext) -
             is_from_trainers or entry.norm <= _CLIP_RATIO * max_norm
         ):
             clinic_norms[entry.clinic].append(entry.norm)
-    norms = list(map(statistics.median_high, clinic_norms.values()))
+    norms = [sorted(values)[len(values) // 2] for values in clinic_norms.values()]
     is_small = len(norms) < _MIN_MEDIAN_COUNT
     previous = lineage_norm or (network_norm if is_small else 0.0)
     if not norms:

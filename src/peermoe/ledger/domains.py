@@ -54,7 +54,7 @@ class DomainIndex(msgspec.Struct):
 
     def is_spread(self, holders: Sequence[str], author: str = "") -> bool:
         """Holders may share a domain only if they use every available one, except perhaps the author's."""
-        domains = [self.by_clinic[name] for name in holders if name in self.by_clinic]
+        domains = list(filter(None, map(self.by_clinic.get, holders)))
         return len(set(domains)) == len(domains) or self.available <= {*domains, self.by_clinic.get(author)}
 
     def _forget_declarations(self, name: str) -> None:

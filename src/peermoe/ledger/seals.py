@@ -5,6 +5,7 @@ A contribution enters one batch for good, so no two opened sums overlap. See jou
 
 import math
 from collections.abc import Mapping
+from operator import attrgetter
 from typing import Final
 
 from peermoe.ledger.pending import Pending
@@ -45,7 +46,7 @@ def describe_masking_violation(masking: Masking | None, author: str, is_external
     """Return the rule that a new contribution's `masking` breaks, or an empty string."""
     if masking is None:
         return ""
-    if is_external or len({*masking.key_holders} - {author}) < len(masking.key_holders):
+    if is_external or len({author, *masking.key_holders}) <= len(masking.key_holders):
         return f"key_holders is {masking.key_holders}; expected distinct peers of a trainer"
     mantissa, exponent = math.frexp(masking.unit)
     if mantissa != 0.5 or abs(exponent) > _MAX_UNIT_EXPONENT:
@@ -61,9 +62,10 @@ def describe_seal_violation(record: BatchSealed, pending: Mapping[str, Pending])
     if not pending.keys() >= set(identities):
         return "a contribution is not saved and unmerged"
     terms = [pending[identity] for identity in identities]
-    if any(term.batch or not term.record.masking for term in terms):
+    generations = {masking.generation if (masking := term.record.masking) else None for term in terms}
+    if None in generations or any(map(attrgetter("batch"), terms)):
         return "a contribution is unmasked or already sealed"
-    if len({term.masking.generation for term in terms}) > 1:
+    if len(generations) > 1:
         return "the contributions have different bases"
     if not all(0 < value <= 1 for value in compute_batch_coefficients(record, pending).values()):
         return "bad coefficient"

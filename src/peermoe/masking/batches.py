@@ -6,7 +6,6 @@ opener learns the whole batch's sum and nothing else, however often it asks.
 """
 
 import math
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
 
@@ -70,7 +69,9 @@ def _limit_terms(
     totals: dict[str, float] = dict.fromkeys(clinics, 0.0)
     for clinic, coefficient, scale in zip(clinics, coefficients, scales, strict=True):
         totals[clinic] += coefficient * scale
-    limit = max_ratio * sorted(totals.values())[-MIN_TERM_COUNT]
+    ordered = sorted(totals.values())
+    if ordered[-1] <= (limit := max_ratio * ordered[-MIN_TERM_COUNT]):
+        return list(coefficients)
     return [
         coefficient * min(1.0, limit / totals[clinic])
         for clinic, coefficient in zip(clinics, coefficients, strict=True)
@@ -79,7 +80,7 @@ def _limit_terms(
 
 def is_batch_concealing(clinics: Sequence[str], multipliers: Sequence[int]) -> bool:
     """Whether the sum has three clinics of comparable weight, and cannot overflow. Zeros do not count."""
-    totals = Counter[str]()
+    totals = dict.fromkeys(clinics, 0)
     for clinic, multiplier in zip(clinics, multipliers, strict=True):
         totals[clinic] += multiplier
     ordered = sorted(filter(None, totals.values()))

@@ -31,7 +31,10 @@ _ENTRY_DEVIATION: Final = 2 / 3
 _MAX_ROUNDING_ERROR: Final = 2 ** (_DROPPED_BITS - FRACTION_BITS) / _ENTRY_DEVIATION
 # An estimate rarely exceeds the norm by the first ratio, and practically never by the second.
 _USUAL_RATIO, _MAX_RATIO = 1.5, 4.0
-_SHARE_INDICES: Final = {get_share_seeds(index): index for index in range(SHARE_COUNT)}
+_SHARE_PAIRS: Final = [
+    (get_share_seeds(index), get_share_seeds((index + 1) % SHARE_COUNT)) for index in range(SHARE_COUNT)
+]
+_SKETCH_TYPE: Final = np.dtype("<i2")
 
 Sketch = Annotated[bytes, msgspec.Meta(max_length=SKETCH_BYTES)]
 
@@ -54,18 +57,15 @@ def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, 
 
     Raises RefusalError if the contribution is far larger than `declared_norm`.
     """
-    sketches = {
-        _SHARE_INDICES[seed_set]: np.frombuffer(sketch, "<i2")
-        for seed_set, sketch in reports
-        if seed_set in _SHARE_INDICES and len(sketch) == SKETCH_BYTES
-    }
-    index = next((index for index in sketches if (index + 1) % SHARE_COUNT in sketches), None)
-    if index is None:
+    sketches = dict(reports)
+    for seed_set, next_seed_set in _SHARE_PAIRS:
+        if len(sketches.get(seed_set, b"")) == len(sketches.get(next_seed_set, b"")) == SKETCH_BYTES:
+            break
+    else:
         return None
     # The next share's second mask is the one that this share lacks.
-    projections = (
-        sketches[index][:_PROJECTION_COUNT] - sketches[(index + 1) % SHARE_COUNT][_PROJECTION_COUNT:]
-    )
+    halves = np.frombuffer(sketches[seed_set] + sketches[next_seed_set], _SKETCH_TYPE)
+    projections = halves[:_PROJECTION_COUNT] - halves[-_PROJECTION_COUNT:]
     deviation = math.ldexp(math.hypot(*projections.tolist()), _DROPPED_BITS - FRACTION_BITS)
     estimate = unit * (deviation / math.sqrt(_PROJECTION_COUNT) / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR)
     if math.frexp(unit)[0] != 0.5:

@@ -4,9 +4,11 @@ Training never waits for it. The opening omits the lineages that the clinics' fo
 authors, and an update whose lineage has too few after all gets no holders. See journal/few-authors.md.
 """
 
+import operator
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection
+from itertools import compress
 
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.ledger.pending import Pending
@@ -36,8 +38,8 @@ class AuthorAdmission:
         self._min_author_count = MIN_TERM_COUNT
         self._is_training = True
         self._omitted_lineages: set[int] = set()
-        # By clinic and lineage.
-        self._leftover_counts = Counter[tuple[str, int]]()
+        # clinic -> the lineages on which it has `_MAX_LEFTOVER_COUNT` leftovers
+        self._full_lineages: dict[str, list[int]] = {}
         # clinic -> the experts that it must train for leftover work
         self._recruits: dict[str, list[int]] = {}
         self._admitted_lineages: set[int] = set()
@@ -81,9 +83,11 @@ class AuthorAdmission:
             for lineage in self._state.lineages.keys() - leftovers.keys()
             if len(expected[lineage]) + unknown_count < self._min_author_count
         }
-        self._leftover_counts = Counter(
-            (item.record.clinic, key) for key in leftovers for item in leftovers[key]
-        )
+        self._full_lineages = {}
+        counts = Counter((item.record.clinic, key) for key in leftovers for item in leftovers[key])
+        for (clinic, lineage), count in counts.items():
+            if count >= _MAX_LEFTOVER_COUNT:
+                self._full_lineages.setdefault(clinic, []).append(lineage)
         previous_counts, self._recruitment_counts = self._recruitment_counts, Counter()
         for lineage, terms in leftovers.items() if not is_resumed else ():
             extra_count = min(previous_counts[terms[0].sequence], _MAX_EXTRA_RECRUIT_COUNT)
@@ -104,14 +108,13 @@ class AuthorAdmission:
     def list_required_experts(self, clinic: str) -> list[int]:
         return self._recruits.get(clinic, [])
 
-    def is_trainable(self, clinic: str, expert: int) -> bool:
-        """Whether the round's opening lets the clinic train the expert."""
+    def filter_trainable(self, clinic: str, experts: Collection[int]) -> list[int]:
+        """Return those of `experts` that the round's opening lets the clinic train."""
         if not self._is_training:
-            return expert in self.list_required_experts(clinic)
-        lineage = self._state.get_lineage(clinic, expert)
-        return lineage not in self._omitted_lineages and (
-            not self._leftover_counts or self._leftover_counts[clinic, lineage] < _MAX_LEFTOVER_COUNT
-        )
+            return list(filter(self.list_required_experts(clinic).__contains__, experts))
+        omitted = self._omitted_lineages.union(self._full_lineages.get(clinic, ()))
+        is_omitted = map(omitted.__contains__, self._state.iterate_lineages(clinic, experts))
+        return list(compress(experts, map(operator.not_, is_omitted)))
 
     def describe_shortage(self) -> str:
         """Return a warning if clinics select experts, but too few of them have one in common."""

@@ -24,6 +24,7 @@ from peermoe.masking.batches import (
 )
 from peermoe.masking.shares import can_unmask
 from peermoe.model.aggregation import MIN_TERM_COUNT, SHARE_COUNT
+from peermoe.transport.endpoint import Peer
 
 # Fewer clinics with the same holders join another batch, because a larger sum hides more.
 _MIN_SEPARATE_CLINIC_COUNT = 5
@@ -36,26 +37,28 @@ def list_openable_contributions(
 ) -> list[HeldContribution]:
     """Return the whole batches that usable peers can open, and the contributions that can form new ones."""
     chain, fleet = context.state.lineages[lineage], context.fleet
-    # A whole group has the same holders.
-    list_peers = cache(lambda *names: tuple(fleet.list_peers(names)))
-    is_source = cache(lambda name: name in fleet.inbound_names and is_usable(name))
+
+    @cache
+    def find_sources(*reports: tuple[str, int]) -> tuple[tuple[Peer, ...], tuple[int, ...]] | None:
+        """Return the usable keepers and their seeds, if those can unmask. A whole group has the same."""
+        keepers = list_keepers(
+            dict(sorted(reports)), lambda name: name in fleet.inbound_names and is_usable(name)
+        )
+        seed_sets = tuple(keepers.values())
+        return (tuple(fleet.list_peers(keepers)), seed_sets) if can_unmask(seed_sets) else None
+
     # By the sequence of their batch, which is 0 until they are sealed, and by their generation.
     groups: dict[tuple[int, int], list[HeldContribution]] = defaultdict(list)
     for identity, pending in chain.pending.items():
-        author = pending.record.clinic
-        if not pending.record.masking or identity in excluded:
+        author, masking = pending.record.clinic, pending.record.masking
+        if not masking or identity in excluded or (not pending.batch and fleet.is_retiring(author)):
             continue
         reports = context.holdings.get_reports(get_pending_pin(pending))
-        keepers = list_keepers(reports, is_source)
-        holders = {name: seeds for name, seeds in keepers.items() if name != author}
         # Each listed author would cost a message, and a connection to the opener.
-        keepers = holders if can_unmask(holders.values()) else keepers
-        if can_unmask(keepers.values()) and (pending.batch or not fleet.is_retiring(author)):
-            names = sorted(keepers)
-            held = HeldContribution(
-                pending, reports, list_peers(*names), tuple(map(keepers.__getitem__, names))
-            )
-            groups[pending.batch, pending.masking.generation].append(held)
+        holders = reports.copy()
+        holders.pop(author, None)
+        if sources := find_sources(*holders.items()) or find_sources(*reports.items()):
+            groups[pending.batch, masking.generation].append(HeldContribution(pending, reports, *sources))
 
     def is_complete(sequence: int, group: list[HeldContribution]) -> bool:
         if not sequence:
@@ -129,7 +132,8 @@ def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[
     """Yield one batch for each basis and group of holders, so that an opener has its terms already."""
     by_holders: dict[tuple[int, frozenset[str]], list[Pending]] = defaultdict(list)
     for item in contributions:
-        by_holders[item.masking.generation, frozenset(item.masking.key_holders[:SHARE_COUNT])].append(item)
+        masking = item.masking
+        by_holders[masking.generation, frozenset(masking.key_holders[:SHARE_COUNT])].append(item)
     groups: dict[tuple[int, frozenset[str]], list[Pending]] = {}
     for (generation, holders), group in sorted(by_holders.items(), key=lambda item: -_count_clinics(item[1])):
         ranks = {key: (len(key[1] & holders), -len(groups[key])) for key in groups if key[0] == generation}

@@ -1,7 +1,7 @@
 """Chooses holders in different failure domains, and records which domains are available."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.data.links import spread_domains
@@ -36,24 +36,24 @@ class FailureDomains:
             self.index_member(name, any(name in inbound for inbound in self._inbound_names.values()))
 
     def record_availability(self) -> None:
-        available = {
-            domain
-            for domain, names in self._inbound_names.items()
-            if domain and any(map(self._can_hold, names))
-        }
+        available = set()
+        for domain, names in self._inbound_names.items():
+            if domain and any(map(self._can_hold, names)):
+                available.add(domain)
         if available != self._outbox.state.domains.available:
             self._outbox.append_record(DomainsAvailable(domains=tuple(sorted(available))))
 
-    def list_neighbours(self, names: Iterable[str]) -> set[str]:
-        """Return the inbound clinics in the declared domains of `names`."""
-        domains = {self.declared[name] for name in names if name in self.declared}
-        return set[str]().union(*(self._inbound_names[domain] for domain in domains))
+    def list_domains(self, names: Iterable[str]) -> set[str]:
+        """Return the declared domains of `names`."""
+        return set(filter(None, map(self.declared.get, names)))
 
     def spread_names(self, names: Iterable[str]) -> list[str]:
         return spread_domains(names, self.declared.get) if self.declared else list(names)
 
-    def choose_holders(self, names: Iterable[str], author: str = "", count: int = 2) -> tuple[str, ...]:
+    def choose_holders(self, names: Sequence[str], author: str = "", count: int = 2) -> tuple[str, ...]:
         """Return `count` of `names` that pass the ledger's rule now, or fewer if another copy is needed."""
+        if self.count_domains(first := names[:count]) == len(first):
+            return tuple(first)
         holders = self.spread_names(names)[:count]
         if self.needs_other_domain(holders, author, count):
             return tuple(holders[: self.count_domains(holders)])
@@ -69,8 +69,8 @@ class FailureDomains:
         return state.genesis.is_masked and (len(known) >= SHARE_COUNT or self.has_three_domains())
 
     def is_one_domain(self, holders: Sequence[str]) -> bool:
-        domain = self.declared.get(holders[0]) if holders else None
-        return domain is not None and all(self.declared.get(name) == domain for name in holders)
+        domains = set(map(self.declared.get, holders))
+        return len(domains) == 1 and None not in domains
 
     def needs_other_domain(self, holders: Sequence[str], author: str = "", count: int = 2) -> bool:
         """Whether `holders` span fewer than `count` domains, although a clinic of another could hold."""
@@ -88,5 +88,6 @@ class FailureDomains:
         """Whether three declared domains can hold, as far as the ledger and status show."""
         return len(self._outbox.state.domains.available) >= 3
 
-    def count_domains(self, names: Iterable[str]) -> int:
-        return len({self.declared.get(name) or (name,) for name in names})
+    def count_domains(self, names: Collection[str]) -> int:
+        # The default gives each clinic without a domain a key of its own.
+        return len(set(map(self.declared.get, names, range(len(names)))))

@@ -63,6 +63,9 @@ class Member:
     def bandwidth_mbps(self) -> float:
         return min(self.uplink_mbps, self.downlink_mbps)
 
+    def can_store(self, now: float) -> bool:
+        return self.is_live and self.peer is not None and not self.is_leaving and self.disk_full_until < now
+
 
 @dataclass(slots=True)
 class PendingRevocation:
@@ -140,12 +143,14 @@ class Fleet:
 
     def can_store(self, name: str) -> bool:
         member = self.members.get(name)
-        if not (member and member.is_live and member.peer):
-            return False
-        return not member.is_leaving and member.disk_full_until < self.now
+        return member is not None and member.can_store(self.now)
 
     def can_hold(self, *names: str) -> bool:
-        return self.isolated_names.isdisjoint(names) and all(map(self.can_store, names))
+        for name in names:
+            member = self.members.get(name)
+            if member is None or not member.can_store(self.now) or name in self.isolated_names:
+                return False
+        return True
 
     def has_space(self, name: str, merge_count: int = 1) -> bool:
         """Whether the declared capacity has room for that many results of merges."""

@@ -9,23 +9,20 @@ from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import format_contribution_id
 from peermoe.masking.shares import ALL_SEEDS, can_unmask
-from peermoe.protocol.control import Discard, Held, Release
+from peermoe.protocol.control import Discard, Release
 
 
-class Reports(dict[str, float]):
-    """One pin's reported norm, by clinic. A contribution's access key enters plans, never the ledger."""
+class Reports(dict[str, int]):
+    """Maps each clinic that has reported one pin to its seeds, which count only for a masked contribution."""
 
-    __slots__ = ("access_key", "first_round", "key_shares", "pin", "size")
+    __slots__ = ("access_key", "first_round", "norm", "pin", "size", "sketches")
 
     def __init__(self, pin: Pin, first_round: int = 0) -> None:
+        # A contribution's access key enters plans, never the ledger.
         self.pin, self.access_key, self.size, self.first_round = pin, b"", 0, first_round
-        # Of a masked contribution: each holder's latest report.
-        self.key_shares: dict[str, Held] = {}
-
-    def list_seed_sets(self) -> dict[str, int]:
-        """Return the seeds of a masked contribution that each reporter has. Its author keeps all."""
-        seed_sets = {name: held.known_seeds for name, held in self.key_shares.items() if name in self}
-        return seed_sets | {self.pin.clinic: ALL_SEEDS} if self.pin.clinic in self else seed_sets
+        # The largest reported norm or, if the contribution is masked, the sketch of each set of seeds.
+        self.norm = 0.0
+        self.sketches: dict[int, bytes] = {}
 
 
 class Holdings:
@@ -56,12 +53,18 @@ class Holdings:
         self.pins_by_clinic: dict[str, set[Pin]] = defaultdict(set)
 
     def add_report(
-        self, clinic: str, pin: Pin, norm: float, access_key: bytes = b"", size: int = 0
+        self,
+        clinic: str,
+        pin: Pin,
+        norm: float,
+        access_key: bytes = b"",
+        size: int = 0,
+        known_seeds: int = 0,
     ) -> Reports | None:
         """Return all reports of the pin, or None if this one does not count."""
-        if pin in self._discarding[clinic]:
+        if clinic in self._discarding and pin in self._discarding[clinic]:
             return None
-        table = self._get_table(pin)
+        table = (self._contributions if pin.clinic else self._versions)[pin.expert]
         # If a known pin is obsolete, the next release covers this report with the others.
         if (reports := table.get(pin)) is None:
             if self._is_obsolete(pin):
@@ -70,7 +73,9 @@ class Holdings:
             reports = table[pin] = Reports(pin, self._state.round_number)
             if not pin.clinic:
                 self._version_pins.setdefault((pin.expert, pin.digest), []).append(pin)
-        reports[clinic] = norm
+        reports[clinic] = ALL_SEEDS if clinic == pin.clinic else known_seeds
+        if norm > reports.norm:
+            reports.norm = norm
         if size:
             reports.access_key, reports.size = access_key or reports.access_key, size
         # One object per pin makes the later lookups comparisons of identity.
@@ -108,10 +113,9 @@ class Holdings:
             is_held = all(name in reports and self._fleet.is_reachable(name) for name in pending.holders)
             # A third key share may be needed to survive the loss of the author, or of its failure domain.
             if pending.record.masking:
-                seed_sets = reports.list_seed_sets()
                 is_held &= self._fleet.is_live(pin.clinic) and not self._fleet.domains.declared
                 is_held &= all(
-                    seed_sets.get(name, 0).bit_count() >= 2 for name in (pin.clinic, *pending.holders)
+                    reports.get(name, 0).bit_count() >= 2 for name in (pin.clinic, *pending.holders)
                 )
             return reports.keys() - {pin.clinic, *pending.holders} if is_held else set()
         is_unsaved = state.is_identity_used(pin.clinic, pin.expert, pin.base_version) is False
@@ -144,7 +148,7 @@ class Holdings:
         """Whether its author and holders have connected in this epoch or are revoked, and none has a copy."""
         record, joined = pending.record, self._state.joined_sequences
         reports = self.get_reports(Pin(record.expert, record.base_version, record.digest, record.clinic))
-        if can_unmask(reports.list_seed_sets().values()) if record.masking else reports:
+        if can_unmask(reports.values()) if record.masking else reports:
             return False
         return all(
             name in self._fleet.members or name not in joined for name in (record.clinic, *pending.holders)
@@ -191,15 +195,13 @@ class Holdings:
     def _remove_obsolete_pins(self, expert: int, released: dict[str, list[Pin]]) -> None:
         retained = self.list_retained_digests(expert)
         in_use = set().union(*(digests for other, digests in self.inputs_in_use.values() if other == expert))
-        for table in (self._contributions[expert], self._versions[expert]):
-            candidates = [
-                pin
-                for pin in table
-                if pin.digest not in in_use and (pin.clinic or pin.digest not in retained)
-            ]
-            for pin in filter(self._is_obsolete, candidates):
-                for clinic in self._remove_pin(pin):
-                    released[clinic].append(pin)
+        candidates = [pin for pin in self._contributions[expert] if pin.digest not in in_use]
+        candidates += [
+            pin for pin in self._versions[expert] if pin.digest not in retained and pin.digest not in in_use
+        ]
+        for pin in filter(self._is_obsolete, candidates):
+            for clinic in self._remove_pin(pin):
+                released[clinic].append(pin)
         for clinic, pin in self._list_duplicate_pins(expert):
             self._remove_report(clinic, pin)
             released[clinic].append(pin)
@@ -218,7 +220,7 @@ class Holdings:
         if not reports:
             self._remove_pin(pin)
 
-    def _remove_pin(self, pin: Pin) -> dict[str, float]:
+    def _remove_pin(self, pin: Pin) -> Reports:
         """Return its reports."""
         if not pin.clinic:
             pins = self._version_pins[pin.expert, pin.digest]

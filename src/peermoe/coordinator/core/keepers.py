@@ -1,30 +1,32 @@
 """Which clinics can unmask a contribution. Its author keeps all three seeds, and a holder one key share."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from typing import TypeVar
 
 from peermoe.coordinator.core.fleet import Fleet
-from peermoe.coordinator.core.holdings import Reports
-from peermoe.masking.shares import ALL_SEEDS, can_unmask
+from peermoe.masking.shares import ALL_SEEDS
 from peermoe.transport.endpoint import Peer
 
+T = TypeVar("T")
 # By clinic, the bit mask of its seeds.
 Keepers = Mapping[str, int]
 
 
-def list_keepers(reports: Reports, is_usable: Callable[[str], bool]) -> dict[str, int]:
+def list_keepers(reports: Keepers, is_usable: Callable[[str], bool]) -> dict[str, int]:
     """Return the usable clinics that have reported the blob with a whole key share."""
-    seed_sets = reports.list_seed_sets()
-    return {name: seeds for name, seeds in seed_sets.items() if seeds.bit_count() >= 2 and is_usable(name)}
+    return {name: seeds for name, seeds in reports.items() if seeds.bit_count() >= 2 and is_usable(name)}
 
 
 def choose_masked_holders(fleet: Fleet, keepers: Keepers, author: str) -> tuple[str, ...]:
     """Return two holders of record, which have different key shares, or nothing."""
     holders = [name for name in keepers if name != author]
     for first in holders:
-        others = [name for name in holders if keepers[name] != keepers[first]]
-        chosen = fleet.domains.choose_holders([first, *others], author)
-        if len(chosen) == 2 and can_unmask(keepers[name] for name in chosen):
+        names = [first]
+        for name in holders:
+            if keepers[name] != keepers[first]:
+                names.append(name)
+        chosen = fleet.domains.choose_holders(names, author)
+        if len(chosen) == 2 and keepers[chosen[0]] | keepers[chosen[1]] == ALL_SEEDS:
             return chosen
     return ()
 
@@ -33,9 +35,10 @@ def survives_one_failure(fleet: Fleet, keepers: Keepers) -> bool:
     """Whether the others can unmask after the loss of any keeper, or of its failure domain."""
     domains = fleet.domains.declared if fleet.domains.has_three_domains() else {}
     # failure domain -> the seeds that its keepers have together
-    seed_sets: dict[str | tuple[str], int] = defaultdict(int)
+    seed_sets: dict[str | tuple[str], int] = {}
     for name, seeds in keepers.items():
-        seed_sets[domains.get(name) or (name,)] |= seeds
+        key = domains.get(name) or (name,)
+        seed_sets[key] = seed_sets.get(key, 0) | seeds
     seen = seen_twice = 0
     for seeds in seed_sets.values():
         seen, seen_twice = seen | seeds, seen_twice | (seen & seeds)
@@ -58,15 +61,18 @@ class KeyDirectory:
         domains = self._fleet.domains
         if not (domains.declared and domains.separates_shares()):
             return dict.fromkeys(self._sent_domains.pop(clinic, ()), "")
-        sent = self._sent_domains.setdefault(clinic, {})
         current = {peer.name: domains.declared.get(peer.name, "") for peer in peers}
-        new_domains = {name: domain for name, domain in current.items() if sent.get(name) != domain}
-        sent |= new_domains
-        return new_domains
+        return _take_changes(self._sent_domains.setdefault(clinic, {}), current)
 
     def take_new_keys(self, clinic: str, peers: Iterable[Peer]) -> dict[str, bytes]:
-        sent, members = self._sent_keys.setdefault(clinic, {}), self._fleet.members
-        keys = {peer.name: members[peer.name].unmasking_key for peer in peers}
-        new_keys = {name: key for name, key in keys.items() if key and sent.get(name) != key}
-        sent |= new_keys
-        return new_keys
+        members = self._fleet.members
+        current = {peer.name: key for peer in peers if (key := members[peer.name].unmasking_key)}
+        return _take_changes(self._sent_keys.setdefault(clinic, {}), current)
+
+
+def _take_changes(sent: dict[str, T], current: dict[str, T]) -> dict[str, T]:
+    if current.items() <= sent.items():
+        return {}
+    changes = {name: value for name, value in current.items() if sent.get(name) != value}
+    sent |= changes
+    return changes

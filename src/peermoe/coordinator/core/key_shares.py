@@ -90,8 +90,11 @@ def _list_recipients(context: Context, pending: Pending) -> list[tuple[str, int]
     further = context.placement.choose_further_peers(
         SHARE_COUNT if declared else 1, holders, {author, *indices}
     )
-    neighbours = fleet.domains.list_neighbours(holders)
+    used_domains = fleet.domains.list_domains(holders)
     return sorted(
         [*recipients, *((name, domain_indices.get(declared.get(name, ""), rarest)) for name in further)],
-        key=lambda item: (item[0] in neighbours, counts[get_share_seeds(item[1])]),
+        key=lambda item: (
+            fleet.domains.declared.get(item[0]) in used_domains,
+            counts[get_share_seeds(item[1])],
+        ),
     )

@@ -206,7 +206,8 @@ class CoordinatorMachine:
                 releases.set_training_paused(context, is_paused)
             case events.DomainRequested(clinics, domain):
                 self._fleet.domains.assign_domain(clinics, domain)
-                context.placement.reconsider_domains()
+                for name in filter(self._fleet.members.__contains__, clinics):
+                    context.placement.add_peer(name)
                 context.holdings.unchecked_clinics.update(clinics)
             case events.RoundRequested(number):
                 self._scheduler.request_round(number)

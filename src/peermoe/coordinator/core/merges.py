@@ -362,10 +362,12 @@ class MergeTracker:
         return True
 
     def _has_lost_input(self, merge: _Merge) -> bool:
-        absent = self._context.fleet.absent_names
+        if not (absent := self._context.fleet.absent_names):
+            return False
         return any(map(absent.issuperset, merge.holder_sets)) or not all(
             can_unmask(seeds for name, seeds in keepers.items() if name not in absent)
             for keepers in merge.keeper_sets
+            if not absent.isdisjoint(keepers)
         )
 
     def _replan_merge(self, merge: _Merge, reason: str) -> None:

@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from hashlib import blake2s
 from itertools import chain, takewhile
+from operator import attrgetter
 
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, ROOT_COUNT
 from peermoe.blobs.update_codec import UpdateCodec
@@ -49,6 +50,10 @@ _GATEWAY_HOP_S = 0.1
 _WITNESS_COST_S_PER_CLINIC = 0.002
 # Two roots serve one relay for every eight clinics.
 _STEP_COPIES_PER_CLINIC = 1 / 16
+
+# A peer's cost, a tie-breaker and its name.
+_Rank = tuple[float, bytes, str]
+_get_name = attrgetter("name")
 
 
 @dataclass(slots=True, eq=False)
@@ -89,7 +94,8 @@ class Placement:
         self.loads: dict[str, float] = defaultdict(float)
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
-        self._heap: list[tuple[float, bytes, str]] = []
+        # By failure domain, so that avoiding a domain skips none of its peers one by one.
+        self._heaps: dict[str | None, list[_Rank]] = defaultdict(list)
         self._peers: dict[str, Peer] = {}
         # The codec's size is an upper bound, which each round's mean replaces.
         self._contribution_size: float = codec.typical_size
@@ -99,18 +105,14 @@ class Placement:
         self._estimate_group_cost()
 
     def add_peer(self, name: str) -> None:
-        """Rank a clinic that has become live, possibly with a new link or address."""
+        """Rank a clinic that has become live, or whose link, address or domain may have changed."""
         if peer := self._fleet.members[name].peer:
-            heapq.heappush(self._heap, self._rank_peer(name))
-            self.reconsider_domains()
+            self._push_peer(name)
+            self._arrival_count += bool(self._fleet.domains.declared)
             if self._peers.setdefault(name, peer) != peer:
                 self._peers[name] = peer
                 for group in (group for groups in self._groups.values() for group in groups):
                     group.rankings = ()
-
-    def reconsider_domains(self) -> None:
-        """Have each group spread its candidates again before its next use."""
-        self._arrival_count += bool(self._fleet.domains.declared)
 
     def list_loaded_peers(self, *, includes_substitutes: bool = True) -> list[str]:
         if includes_substitutes:
@@ -136,23 +138,27 @@ class Placement:
         for group in sorted(chain.from_iterable(self._groups.values()), key=lambda group: -group.load):
             self._replace_slow_holder(group, peers)
 
-    def choose_peers(self, count: int, excluded: Collection[str]) -> list[str]:
+    def choose_peers(
+        self, count: int, excluded: Collection[str], avoided_domains: Collection[str] = ()
+    ) -> list[str]:
         """Return up to `count` peers that can hold, by the time that one more group would take them."""
-        members = self._fleet.members
-        if len(self._heap) > 4 * len(members):
-            self._rebuild_heap()
+        members, declared = self._fleet.members, self._fleet.domains.declared
+        if sum(map(len, self._heaps.values())) > 4 * len(members):
+            self._rebuild_heaps()
+        heaps = [heap for domain, heap in self._heaps.items() if domain not in avoided_domains]
         chosen: list[str] = []
         popped = set()
-        while self._heap and len(chosen) < count:
-            entry = heapq.heappop(self._heap)
+        while len(chosen) < count and (heap := min(filter(None, heaps), default=None)):
+            entry = heapq.heappop(heap)
             name = entry[2]
             # An absent peer leaves the heap until it returns, so that a mass failure costs no scans.
-            if members[name].is_live and entry == self._rank_peer(name) and entry not in popped:
+            is_current = heap is self._heaps.get(declared.get(name)) and entry == self._rank_peer(name)
+            if members[name].is_live and is_current and entry not in popped:
                 popped.add(entry)
                 if name not in excluded and self._fleet.can_accept(name):
                     chosen.append(name)
         for entry in popped:
-            heapq.heappush(self._heap, entry)
+            heapq.heappush(self._heaps[declared.get(entry[2])], entry)
         return chosen
 
     def choose_further_peers(
@@ -162,13 +168,13 @@ class Placement:
         domains, unavailable = self._fleet.domains, {*holders, *excluded}
         if not domains.declared:
             return self.choose_peers(count, unavailable)
-        chosen, avoided = list[str](), domains.list_neighbours(holders)
+        chosen, avoided = list[str](), domains.list_domains(holders)
         while len(chosen) < count:
-            names = self.choose_peers(1, unavailable.union(chosen, avoided))
+            names = self.choose_peers(1, unavailable.union(chosen), avoided)
             if not (names or avoided):
                 break
             chosen += names
-            avoided = avoided | domains.list_neighbours(names) if names else set()
+            avoided = avoided | domains.list_domains(names) if names else set()
         return chosen
 
     def choose_holders(self, holders: Collection[str], excluded: Collection[str], rotation: int) -> list[str]:
@@ -177,8 +183,8 @@ class Placement:
         `rotation` spreads the repairs of one failure over the fastest, and avoids one that keeps failing.
         """
         fleet, unavailable = self._fleet, {*holders, *excluded}
-        neighbours = fleet.domains.list_neighbours(holders)
-        names = self.choose_peers(8, unavailable | neighbours) or self.choose_peers(8, unavailable)
+        avoided = fleet.domains.list_domains(holders)
+        names = self.choose_peers(8, unavailable, avoided) or self.choose_peers(8, unavailable)
         names.sort(key=lambda name: -fleet.members[name].bandwidth_mbps)
         rates = [fleet.members[name].bandwidth_mbps for name in names]
         offset = rotation % rates.count(rates[0]) if rates else 0
@@ -205,7 +211,10 @@ class Placement:
             )
         peers = group.rankings[zlib.crc32(clinic.encode()) % self._copy_count]
         # `separate_shares` may have added a substitute, which no refresh of the candidates covers.
-        if any(peer.name == clinic for peer in peers) or (peers and not fleet.can_hold(peers[-1].name)):
+        if peers and (
+            (clinic in fleet.inbound_names and clinic in map(_get_name, peers))
+            or not fleet.can_hold(peers[-1].name)
+        ):
             others = (peer.name for peer in peers if peer.name != clinic and fleet.can_hold(peer.name))
             peers = fleet.list_peers(self.separate_shares(fleet.domains.spread_names(others), clinic))
         return self._replace_unreachable_holders(clinic, peers) if fleet.isolated_names else peers
@@ -287,15 +296,19 @@ class Placement:
         self._witness_costs_s = dict.fromkeys(hosts, _WITNESS_COST_S_PER_CLINIC * len(members))
         self._step_megabits = _STEP_COPIES_PER_CLINIC * len(members) * contribution_megabits
         self._group_megabits = group_size * contribution_megabits
-        self._rebuild_heap()
+        self._rebuild_heaps()
 
     def _estimate_cpu_s(self, group_size: float) -> float:
         contribution_s = _CONTRIBUTION_CPU_S + self._contribution_size / _CONTRIBUTION_BYTES_PER_S
         return group_size * contribution_s + _MERGE_CPU_S + self._codec.layout.file_size / _WEIGHT_BYTES_PER_S
 
-    def _rebuild_heap(self) -> None:
-        members = self._fleet.members
-        self._heap = sorted(self._rank_peer(name) for name in self._peers if members[name].peer)
+    def _rebuild_heaps(self) -> None:
+        self._heaps.clear()
+        for name in filter(self._fleet.inbound_names.__contains__, self._peers):
+            self._push_peer(name)
+
+    def _push_peer(self, name: str) -> None:
+        heapq.heappush(self._heaps[self._fleet.domains.declared.get(name)], self._rank_peer(name))
 
     def _estimate_cost_s(self, name: str, size_share: float, total_load: float) -> float:
         """Return when a peer with `total_load` has merged `size_share` x a typical group."""
@@ -311,7 +324,7 @@ class Placement:
         cost_s += min(self._step_megabits / member.uplink_mbps, _GATEWAY_HOP_S)
         return cost_s * _SLOW_COST_RATIO if member.is_slow else cost_s
 
-    def _rank_peer(self, name: str) -> tuple[float, bytes, str]:
+    def _rank_peer(self, name: str) -> _Rank:
         cost_s = self._estimate_cost_s(name, 1, self.loads[name] + 1)
         # The hash breaks ties, so that the first names do not collect every role. Its order changes
         # with the load, or two peers would share all their groups, and forward them over one connection.
@@ -353,10 +366,10 @@ class Placement:
         for name in alternatives:
             costs_s[name] = self._estimate_cost_s(name, size_share, self.loads[name] + group.load)
         slowest = max(holders, key=costs_s.__getitem__, default=None)
-        neighbours = self._fleet.domains.list_neighbours(set(holders) - {slowest or ""}).union(holders)
-        best = min(
-            (name for name in costs_s if name not in neighbours), key=costs_s.__getitem__, default=None
-        )
+        domains = self._fleet.domains
+        used_domains = domains.list_domains(name for name in holders if name != slowest)
+        eligible = (name for name in alternatives if domains.declared.get(name) not in used_domains)
+        best = min(eligible, key=costs_s.__getitem__, default=None)
         if not (slowest and best):
             return
         # A large group moves to a much faster link for any gain. A move back needs the full ratio.
@@ -385,7 +398,10 @@ class Placement:
         domains = self._fleet.domains
         if domains.declared:
             # A second clinic of one domain gives way to a domain that the group lacks.
-            further = self.choose_further_peers(_CANDIDATE_COUNT, names)
+            is_spread = len(names) == _CANDIDATE_COUNT and not domains.needs_other_domain(
+                names, "", len(names)
+            )
+            further = [] if is_spread else self.choose_further_peers(_CANDIDATE_COUNT, names)
             names = domains.spread_names(names + further)[:_CANDIDATE_COUNT]
         group.candidates = names + self.choose_peers(_CANDIDATE_COUNT - len(names), names)
         group.rankings, group.arrival_count = (), self._arrival_count
@@ -395,4 +411,4 @@ class Placement:
         for name in previous | current:
             if change := current.get(name, 0) - previous.get(name, 0):
                 self.loads[name] += change
-                heapq.heappush(self._heap, self._rank_peer(name))
+                self._push_peer(name)

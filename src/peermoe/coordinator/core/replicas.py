@@ -197,19 +197,19 @@ class ReplicaIndex:
                 # A contribution that was saved without a domain may need a key share there.
                 self._context.holdings.unchecked_clinics.update(self._fleet.inbound_names)
             return
-        holders = getattr(record, "holders", ())
+        holders: tuple[str, ...] = getattr(record, "holders", ())
         self._holders[expert].update(holders)
-        if type(record) is records.BatchSealed:
+        if type(record) is records.ContributionSaved:
+            is_complete = True
+            if record.masking:
+                self._holders[expert].update(record.masking.key_holders, (record.clinic,))
+        elif type(record) is records.BatchSealed:
             return
-        if type(record) is records.ContributionSaved and record.masking:
-            self._holders[expert].update(record.masking.key_holders, [record.clinic])
-        is_merge = isinstance(record, records.VersionCommitted) and record.step_digest is not None
+        else:
+            is_merge = isinstance(record, records.VersionCommitted) and record.step_digest is not None
+            is_complete = is_merge and expert not in self._deficits
         # The holders of a save or a merge are live, but one may be leaving.
-        if not (
-            (type(record) is records.ContributionSaved or (is_merge and expert not in self._deficits))
-            and all(map(self.is_eligible, holders))
-            and not self._fleet.domains.is_one_domain(holders)
-        ):
+        if not (is_complete and self._fleet.can_hold(*holders)) or self._fleet.domains.is_one_domain(holders):
             self._unscanned_experts.add(expert)
 
     def _scan_expert(

@@ -277,15 +277,17 @@ class Round:
     def _admit_intent(self, clinic: str, participant: _Participant, example_counts: dict[int, int]) -> None:
         """A masked contribution is assigned only once its lineage has the authors for a batch."""
         authors, admitted, counts = self._context.authors, [], {}
+        trainable = authors.filter_trainable(clinic, example_counts)
         for expert, example_count in example_counts.items():
             lineage = self._state.get_lineage(clinic, expert)
             if clinic in self._state.get_head(lineage).authors or self._is_merged(clinic, lineage):
                 counts[expert] = example_count
-            elif authors.is_trainable(clinic, expert) and not (
+            elif expert in trainable and not (
                 self._is_last and self._lineages[lineage].stage is not _COLLECTING
             ):
-                participant.undecided[expert] = example_count
-                admitted += [(name, lineage) for name in authors.add_author(clinic, lineage)]
+                names = authors.add_author(clinic, lineage)
+                (counts if clinic in names else participant.undecided)[expert] = example_count
+                admitted += [(name, lineage) for name in names if name != clinic]
         self._await_contributions(clinic, participant, counts)
         self._decide_authors(admitted, is_admitted=True)
 

@@ -81,33 +81,30 @@ class SaveTracker:
         pin = declaration.get_pin(clinic)
         if self._answer_if_decided(pin, message) or self._refuse_late_work(pin, message):
             return
-        if declaration.masking:
-            # The author has masked the same delta again, for other holders.
-            waiting = self._declarations[clinic]
-            for key, other in list(waiting.items()):
-                if (key.expert, key.base_version) == (
-                    pin.expert,
-                    pin.base_version,
-                ) and other.declaration.masking:
-                    del waiting[key]
+        declarations = self._declarations[clinic]
+        # The author may have masked the same delta again, for other holders.
+        for other in [key for key in declarations if key.expert == pin.expert] if declaration.masking else ():
+            if other.base_version == pin.base_version and declarations[other].declaration.masking:
+                del declarations[other]
         if message.is_fsynced:
-            reports, declarations = self._holdings.add_report(clinic, pin, 0.0), self._declarations[clinic]
+            reports = self._holdings.add_report(clinic, pin, 0.0)
             pin = reports.pin if reports else pin
             declarations[pin] = message
-            # A save needs two holders besides the author.
-            if reports and len(reports) > 2:
-                self._save_contribution(reports, message)
+            if reports:
+                self.try_save(reports)
             if pin not in declarations:
                 return
         if message.needs_holders or self._lacks_shares(pin, declaration):
             self._send_holders(pin, message)
 
     def handle_held(self, clinic: str, held: Held) -> None:
-        reports = self._holdings.add_report(clinic, held.pin, held.norm, held.access_key, held.size)
-        if reports and (held.known_seeds or clinic in reports.key_shares):
-            reports.key_shares[clinic] = held
-        if reports and len(reports) >= 2:
-            self.try_save(reports)
+        if reports := self._holdings.add_report(
+            clinic, held.pin, held.norm, held.access_key, held.size, held.known_seeds
+        ):
+            if held.sketch:
+                reports.sketches[held.known_seeds] = held.sketch
+            if len(reports) >= 2:
+                self.try_save(reports)
 
     def replace_holders(self, clinic: str, expert: int) -> None:
         """A holder has failed, perhaps between its answer to the author and its report."""
@@ -133,15 +130,21 @@ class SaveTracker:
 
     def try_save(self, reports: Reports) -> None:
         declarations = self._declarations.get(reports.pin.clinic)
-        if declarations and (message := declarations.get(reports.pin)):
+        # A save needs two holders besides the author.
+        if (
+            declarations
+            and (message := declarations.get(reports.pin))
+            and len(reports) >= 2 + (reports.pin.clinic in reports)
+        ):
             self._save_contribution(reports, message)
 
     def _save_contribution(self, reports: Reports, message: Declare) -> None:
         pin, declaration = reports.pin, message.declaration
         candidates, fleet = self._holdings.list_contribution_holders(pin), self._context.fleet
+        lineage = self._state.get_lineage(pin.clinic, pin.expert)
         if declaration.masking:
             # The author repeats its declaration, which the fold's outcome then decides.
-            if self._is_folding(self._state.get_lineage(pin.clinic, pin.expert)):
+            if self._is_folding(lineage):
                 return
             # Status must show a missing domain before a save does without it.
             fleet.domains.record_availability()
@@ -156,13 +159,13 @@ class SaveTracker:
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
-        if (norm := self._find_norm(reports, message, holders)) is None:
+        if (norm := self._find_norm(reports, message)) is None:
             return
         record = ContributionSaved(
             contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
             clinic=pin.clinic,
             expert=pin.expert,
-            lineage=self._state.get_lineage(pin.clinic, pin.expert),
+            lineage=lineage,
             base_version=pin.base_version,
             base_digest=declaration.base_digest,
             digest=pin.digest,
@@ -180,14 +183,13 @@ class SaveTracker:
         else:
             self._send_receipt(pin, message, sequence, record, record.is_external)
 
-    def _find_norm(self, reports: Reports, message: Declare, holders: tuple[str, ...]) -> float | None:
+    def _find_norm(self, reports: Reports, message: Declare) -> float | None:
         """Return None unless the holders have verified it. A false one is refused."""
         declaration = message.declaration
         if not declaration.masking:
-            return max(reports[holders[0]], reports[holders[1]])
-        sketches = [(held.known_seeds, held.sketch) for held in reports.key_shares.values() if held.sketch]
+            return reports.norm
         try:
-            return verify_norm(declaration.norm, declaration.masking.unit, sketches)
+            return verify_norm(declaration.norm, declaration.masking.unit, reports.sketches.items())
         except RefusalError as error:
             self._report_refusal(reports.pin, declaration, error)
             refusal = Refusal(declaration, error.code, str(error), number=message.number)
@@ -196,11 +198,11 @@ class SaveTracker:
 
     def _refuse_late_work(self, pin: Pin, message: Declare) -> bool:
         """A trainer's update that has had no assignment needs the authors for a batch too."""
-        declaration, lineage = message.declaration, self._state.get_lineage(pin.clinic, pin.expert)
-        is_unassigned = not (declaration.is_external or declaration.masking or message.is_fsynced)
-        if not (self._state.genesis.is_masked and is_unassigned) or self._context.authors.accepts_late_work(
-            lineage
-        ):
+        declaration = message.declaration
+        if declaration.is_external or declaration.masking or message.is_fsynced:
+            return False
+        lineage = self._state.get_lineage(pin.clinic, pin.expert)
+        if not self._state.genesis.is_masked or self._context.authors.accepts_late_work(lineage):
             return False
         reason = f"too few clinics train lineage {lineage} for a batch"
         self._send_refusal(pin, message, Refusal(declaration, "unassigned", reason))
@@ -265,10 +267,9 @@ class SaveTracker:
                     return False
                 self._send_receipt(pin, message, *saved, True)
                 return True
-            state.check_base(
-                state.get_lineage(pin.clinic, pin.expert), pin.base_version, declaration.base_digest
-            )
-            state.check_generation(state.get_lineage(pin.clinic, pin.expert), declaration.masking)
+            lineage = state.get_lineage(pin.clinic, pin.expert)
+            state.check_base(lineage, pin.base_version, declaration.base_digest)
+            state.check_generation(lineage, declaration.masking)
             self._check_shared_version(declaration.shared_version)
             if violation := describe_masking_violation(
                 declaration.masking, pin.clinic, declaration.is_external

@@ -4,7 +4,6 @@ import statistics
 from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import partial
 
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.attempts import AttemptRegistry
@@ -409,7 +408,7 @@ class Scheduler:
         self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
         if self._state.genesis.is_masked:
-            order = list(filter(partial(self._context.authors.is_trainable, clinic), self._upload_order))
+            order = self._context.authors.filter_trainable(clinic, self._upload_order)
         if self._fitting_experts is not None:
             order = [expert for expert in order if expert in self._fitting_experts]
         # A restarted clinic has forgotten what it trained in this round, and may select other experts.
