@@ -1,5 +1,6 @@
 """Finds the dictionary words that look like parts of a name only because the whole note is in capitals."""
 
+import operator
 import re
 from collections.abc import Iterator, Sequence
 from typing import Final
@@ -18,11 +19,8 @@ _AUXILIARY_VERB_PATTERN: Final = re.compile(r"(?<![NBMi])M[wf]")
 
 def is_in_capitals(chunks: Sequence[str]) -> bool:
     capital_count = sum(map(str.isupper, chunks))
-    return capital_count > _MIN_CAPITAL_SHARE * (capital_count + sum(map(_has_lower_case, chunks)))
-
-
-def _has_lower_case(chunk: str) -> bool:
-    return chunk != chunk.upper()
+    lower_case_count = capital_count and sum(map(operator.ne, chunks, map(str.upper, chunks)))
+    return capital_count > _MIN_CAPITAL_SHARE * (capital_count + lower_case_count)
 
 
 def _may_be_given_name(span: str, index: int) -> bool:

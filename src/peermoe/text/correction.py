@@ -95,6 +95,8 @@ def _correct_attached_word(word: str) -> str | None:
 
 def join_prefixes(text: str) -> str:
     """On its own, `un` is removed as a name, which would leave `responsive` of `un-responsive`."""
+    if "un" not in text.lower():
+        return text
     return _PREFIX_PATTERN.sub(
         lambda match: word if find_word_kind((word := match[1] + match[2]).lower()) else match[0], text
     )

@@ -36,16 +36,20 @@ _SEPARATED_DATE_PATTERN: Final = re.compile(
     r"(?<![\w/.])(?:[0-2]?\d|3[01])(?: ?/ ?(?:[0-2]?\d|3[01]) ?/ ?(?:19|20)?"
     r"|( ?[-.] ?)(?:0\d\1(?:19|20)?|[1-3]?\d\1(?:19|20)))\d\d\b(?![/.]\d)"
 )
+# A hint is a part of every match that is faster to search for.
+_SEPARATED_DATE_HINT_PATTERN: Final = re.compile(r"[-/.](?:(?<=\d .)|(?<=\d.) \d)")
 # A dose is a round number, and `CC:` is the chief complaint.
 _FALSE_DOSE_PATTERN: Final = re.compile(
     rf"{_START}(?:\d{{4,5}}(?<!00)(?!\d)|\d{{3}}(?<![05])(?= ?(?:cc|unit)\b)|\d{{3,5}}(?= (?:cc|unit) ?:))",
     re.I,
 )
+_STREETS: Final = "street|road|rd|avenue|ave|lane|boulevard|blvd|crescent|terrace|highway|parkway"
+_AMBIGUOUS_STREETS: Final = "st|ln|dr|drive|court|way|place|close|square|gardens|grove|circle"
+_ADDRESS_HINT_PATTERN: Final = re.compile(rf" (?:{_STREETS}|{_AMBIGUOUS_STREETS})\b")
 _ADDRESS_PATTERN: Final = re.compile(
     rf"""{_START}\d{{0,4}}[a-e]?,?
     (?P<name>(?:[ ](?:[^\W\d][\w'-]{{0,24}}|[nsew]\.|\d{{1,3}}(?:st|nd|rd|th))){{1,3}})
-    [ ](?:street|road|rd|avenue|ave|lane|boulevard|blvd|crescent|terrace|highway|parkway
-        | (?P<ambiguous>st|ln|dr|drive|court|way|place|close|square|gardens|grove|circle)
+    [ ](?:{_STREETS}|(?P<ambiguous>{_AMBIGUOUS_STREETS})
           (?![ ](?!(?:with|and|today|this|after)\b|c/o)\w))\b(?![ ](?:traffic|accident|rash|drugs?)\b)""",
     re.I | re.X,
 )
@@ -88,7 +92,8 @@ def _is_address(match: re.Match[str]) -> bool:
 
 def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
     """Yield ranges of characters of the normalised `text`. They may overlap."""
-    for number in _NUMBER_PATTERN.finditer(text) if _LABEL_HINT_PATTERN.search(text.lower()) else ():
+    lower_case = text.lower()
+    for number in _NUMBER_PATTERN.finditer(text) if _LABEL_HINT_PATTERN.search(lower_case) else ():
         start = number.start()
         label = _LABEL_PATTERN.search(text, max(start - _MAX_LABEL_LENGTH, 0), start)
         if label and not BREATHING_PATTERN.match(text, label.start()):
@@ -98,5 +103,7 @@ def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
             yield range(label.start(), end + is_enclosed)
     for pattern in (_SPACED_DATE_PATTERN, _FALSE_DOSE_PATTERN) if has_long_number else ():
         yield from (range(*match.span()) for match in pattern.finditer(text))
-    yield from (range(*match.span()) for match in _SEPARATED_DATE_PATTERN.finditer(text) if " " in match[0])
-    yield from (range(*match.span()) for match in _ADDRESS_PATTERN.finditer(text) if _is_address(match))
+    if _SEPARATED_DATE_HINT_PATTERN.search(text):
+        yield from (range(*item.span()) for item in _SEPARATED_DATE_PATTERN.finditer(text) if " " in item[0])
+    if _ADDRESS_HINT_PATTERN.search(lower_case) or not text.isascii():
+        yield from (range(*match.span()) for match in _ADDRESS_PATTERN.finditer(text) if _is_address(match))
