@@ -93,3 +93,16 @@ def test_relay_that_slows_down_after_its_training_is_replaced_for_the_next_round
         name = min(tree.relays)
         network.run_round(*FAULTS["slow-relay"])
         assert name not in tree.relays
+
+
+def test_authors_have_their_steps_before_the_heads():
+    def record_early_steps():
+        for digest, *_ in clinic.context.exchange._cache:
+            if all(head.step_digest != digest for head in clinic.model.heads.values()):
+                early_digests.add(digest)
+
+    with open_network(0, 10, 4) as network:
+        clinic, early_digests = network.clinics[network.list_plain_clinics()[0]].service, set()
+        network.inject_faults = record_early_steps
+        network.run_round()
+        assert early_digests >= {clinic.model.heads[expert].step_digest for expert in range(4)}

@@ -160,9 +160,9 @@ async def test_every_peer_opens_the_same_exact_sum(tmp_path, holder_lists):
         check_sum(await peers["z"].reducer.sum_node(root), contributions, multipliers)
 
 
-@pytest.mark.parametrize("max_small_bytes", [0, 1 << 20])
-async def test_a_batch_opens_although_a_holder_never_answers(tmp_path, monkeypatch, max_small_bytes):
-    monkeypatch.setattr(mask_sums_module, "MAX_SMALL_CONTRIBUTION_BYTES", max_small_bytes)
+@pytest.mark.parametrize("min_redundant_count", [3, 4])
+async def test_a_batch_opens_although_a_holder_never_answers(tmp_path, monkeypatch, min_redundant_count):
+    monkeypatch.setattr(mask_sums_module, "_MIN_REDUNDANT_TERM_COUNT", min_redundant_count)
     async with open_peers(tmp_path) as peers:
         contributions = [await peers.upload_contribution(index, "abc") for index in range(3)]
         batch, peers["b"].is_paused = peers.create_batch(contributions, [1, 1, 1]), True

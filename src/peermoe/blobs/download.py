@@ -181,7 +181,7 @@ class Transfer:
         The error's code is `not_found` if a holder lacks the blob, and otherwise `peers_unreachable`.
         """
         if self._requests:
-            await self._requests[0].wait_for_end()
+            await self._wait_for_push(self._requests[0], hedge_timeout)
             self._cancel_requests()
             if self.received == self.size and await self._verify_data(worker):
                 return
@@ -212,6 +212,15 @@ class Transfer:
                 self.set_error(RefusalError(code, f"cannot fetch blob {self.digest}: {reason}"))
                 return
             await self.changed.wait_for_change(_RETRY_TICKS * TICK_S)
+
+    async def _wait_for_push(self, request: _Request, hedge_timeout: AdaptiveTimeout | None) -> None:
+        """A push that makes no progress is abandoned, once a head has named the blob's holders."""
+        while request.inflow and not request.inflow.ended.done():
+            received = self.received
+            timeout_s = hedge_timeout.compute_timeout_s() if hedge_timeout else None
+            await asyncio.wait([request.inflow.ended], timeout=timeout_s)
+            if self.received == received and any(source.upstream is not None for source in self._sources):
+                return
 
     async def _try_sources(
         self, endpoint: Endpoint, tried: list[Source], hedge_timeout: AdaptiveTimeout | None

@@ -72,7 +72,7 @@ class BlobExchange:
         self.allocate_buffer: Callable[[int], memoryview] = lambda size: np.empty(size, np.uint8).data
         self._tasks = tasks
         self._worker = worker
-        self._max_blob_bytes = max_blob_bytes
+        self.max_blob_bytes = max_blob_bytes
         self._cache_bytes = cache_bytes
         self._slot_count = slot_count
         self._loop = asyncio.get_running_loop()
@@ -102,8 +102,8 @@ class BlobExchange:
         if transfer := self._find_complete(key, priority):
             return transfer
         if (transfer := self._downloads.get(key)) is None:
-            if not 0 <= size <= self._max_blob_bytes:
-                message = f"the size {size} is not between 0 and {self._max_blob_bytes} bytes"
+            if not 0 <= size <= self.max_blob_bytes:
+                message = f"the size {size} is not between 0 and {self.max_blob_bytes} bytes"
                 raise RefusalError("blob_too_large", message)
             transfer = self._downloads[key] = Transfer(digest, size, priority, None, access_key)
             # The first callback, so that any other may start the same transfer again.

@@ -1,6 +1,6 @@
 """Obtains the sum of a sealed batch's masks from the keepers of their seeds, and answers as one of them.
 
-A keeper remembers no earlier sum. It uses its seeds only for a node that its coordinator has authorised, and
+A keeper remembers no earlier sum. It releases one only for a node that its coordinator has authorised, and
 the ledger puts a contribution in one batch for good, so no restart or old disk permits a second sum.
 """
 
@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 
-from peermoe.blobs.download import Transfer, create_transfer
+from peermoe.blobs.download import create_transfer
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import PartialSum, Priority, SumSeeds
 from peermoe.blobs.partial_sums import offer_sum, receive_sum
@@ -30,6 +30,8 @@ from peermoe.transport.endpoint import Peer
 logger = logging.getLogger(__name__)
 
 _MAX_AUTHORISED_COUNT = 4096
+# From this size of a batch, asking two responders at once adds under a tenth to its holders' uploads.
+_MIN_REDUNDANT_TERM_COUNT = 16
 
 
 def get_masked_shape(codec: UpdateCodec, expert: int) -> Shape:
@@ -85,18 +87,22 @@ class MaskSums:
             raise RefusalError("bad_request", "the node is not a batch")
         keys, shape = node.batch.keys, self.get_shape(node)
         responder_keys = [keys.get(name, b"") for name in request.responders]
-        seeds = await self._obtain_seeds(node, participants)
+        seeds = self._select_seeds(node, participants)
 
-        def compute_answer() -> Transfer:
+        def compute_answer() -> RingVector:
             context = compute_plan_hash(node) + msgspec.msgpack.encode(participants)
             answer = create_pad(self._key_pair, responder_keys, context, shape)
             answer.add_vector(_sum_masks(node, seeds, shape))
-            return create_transfer(answer.encode_vector(), Priority.MERGE)
+            return answer
 
         try:
-            transfer = await self._worker.run_sized(len(seeds) * shape.size, compute_answer)
+            answer = await self._worker.run_sized(len(seeds) * shape.size, compute_answer)
         except ValueError as error:
             raise RefusalError("forbidden", f"the batch lacks a responder's current key: {error}") from error
+        await self._check_authorisation(node, seeds)
+        transfer = await self._worker.run_sized(
+            shape.size // 4, create_transfer, answer.encode_vector(), Priority.MERGE
+        )
         return offer_sum(self._exchange, self._tasks, transfer, [])
 
     async def obtain_mask_sum(self, node: SumNode) -> RingVector:
@@ -104,15 +110,17 @@ class MaskSums:
         shape = self.get_shape(node)
         foreign = asyncio.ensure_future(self._request_foreign_masks(node, shape))
         try:
-            seeds = await self._obtain_seeds(node, None)
+            seeds = self._select_seeds(node, None)
             total = await self._worker.run_sized(2 * len(seeds) * shape.size, _sum_masks, node, seeds, shape)
+            # Any peer may ask for an opener's result, so an opener needs the authorisation too.
+            await self._check_authorisation(node, seeds)
             for answer in await foreign:
                 total.add_vector(answer)
             return total
         finally:
             discard_futures([foreign])
 
-    async def _obtain_seeds(self, node: SumNode, participants: Sequence[str] | None) -> list[Seeds]:
+    def _select_seeds(self, node: SumNode, participants: Sequence[str] | None) -> list[Seeds]:
         """Return the seeds whose masks this clinic adds, by term. Without `participants` it is the opener."""
         keepers = [term.get_keepers() for term in node.terms]
         try:
@@ -123,9 +131,6 @@ class MaskSums:
             )
         except ValueError as error:
             raise RefusalError("forbidden", str(error)) from error
-        if any(seed_sets):
-            # Any peer may ask for an opener's result, so an opener needs the authorisation too.
-            await self._check_authorisation(node)
         stored, selected = self._find_seeds({term.digest for term in node.terms}), []
         for term, seed_set in zip(node.terms, seed_sets, strict=True):
             selected.append(select_seeds(stored.get(term.digest, {}), seed_set))
@@ -133,7 +138,10 @@ class MaskSums:
                 raise RefusalError(UNAVAILABLE_CODE, term.contribution_id)
         return selected
 
-    async def _check_authorisation(self, node: SumNode) -> None:
+    async def _check_authorisation(self, node: SumNode, seeds: Sequence[Seeds]) -> None:
+        """A sum of `seeds` is computed while the seal commits, and must not be used before this returns."""
+        if not any(seeds):
+            return
         node_hash = compute_plan_hash(node)
         if not await self._authorised.wait_until(
             lambda: node_hash in self._authorised_hashes, OPERATION_TIMEOUT_S
@@ -150,7 +158,10 @@ class MaskSums:
         peers = {peer.name: peer for term in node.terms for peer in term.holders if peer.name != self._name}
         # Each of a group's holders asks another one first.
         candidates = sorted(peers, key=lambda name: (name < self._name, name))
-        is_small, started_at = shape.size <= MAX_SMALL_CONTRIBUTION_BYTES, get_time()
+        is_redundant = (
+            shape.size <= MAX_SMALL_CONTRIBUTION_BYTES and len(keepers) >= _MIN_REDUNDANT_TERM_COUNT
+        )
+        started_at = get_time()
         attempts: dict[asyncio.Task[list[RingVector] | str], list[str]] = {}
         try:
             while True:
@@ -160,7 +171,7 @@ class MaskSums:
                     request = SumSeeds(node, responders)
                     attempt = self._request_answers([peers[name] for name in responders], request, shape)
                     attempts[self._tasks.start_task(attempt)] = responders
-                    if is_small and len(attempts) == 1:
+                    if is_redundant and len(attempts) == 1:
                         continue
                 if not attempts:
                     raise RefusalError(UNAVAILABLE_CODE, node.terms[0].contribution_id)

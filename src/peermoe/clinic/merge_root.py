@@ -9,6 +9,7 @@ from peermoe.blobs.merge import compute_version
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.plan import UNAVAILABLE_CODE, MergePlan, compute_plan_hash
 from peermoe.blobs.reducer import Reducer, check_coverage
+from peermoe.blobs.step_feed import StepFeed, compute_topic
 from peermoe.blobs.store import Entry
 from peermoe.blobs.update_codec import UpdateSum
 from peermoe.clinic.context import ClinicContext
@@ -25,10 +26,11 @@ _MAX_CONCURRENT_CONTRIBUTION_BYTES, _MIN_SLOT_COUNT = 1 << 20, 2
 
 
 class MergeRoot:
-    def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder) -> None:
+    def __init__(self, context: ClinicContext, reducer: Reducer, holder: Holder, step_feed: StepFeed) -> None:
         self._context = context
         self._reducer = reducer
         self._holder = holder
+        self._step_feed = step_feed
         self._merge_slots = asyncio.Semaphore(
             max(_MIN_SLOT_COUNT, _MAX_CONCURRENT_CONTRIBUTION_BYTES // context.codec.typical_size)
         )
@@ -36,7 +38,7 @@ class MergeRoot:
         # lineage -> the hash of its newest merge plan
         self._newest_hashes: dict[int, bytes] = {}
 
-    async def run_plan(self, plan: MergePlan) -> None:
+    async def run_plan(self, plan: MergePlan, step_key: bytes) -> None:
         link, plan_hash = self._context.link, compute_plan_hash(plan)
         self._newest_hashes[plan.lineage] = plan_hash
         if plan_hash in self._plan_hashes:
@@ -46,7 +48,7 @@ class MergeRoot:
             async with self._merge_slots:
                 if self._newest_hashes[plan.lineage] != plan_hash:
                     raise RefusalError("superseded", "a later plan has arrived")
-                result = await self._execute_plan(plan)
+                result = await self._execute_plan(plan, step_key)
         except RefusalError as error:
             unavailable = str(error)[:500] if error.code == UNAVAILABLE_CODE else None
             link.send_message(MergeFailed(plan_hash, f"{error.code}: {error}"[:500], unavailable))
@@ -56,7 +58,7 @@ class MergeRoot:
         finally:
             self._plan_hashes.remove(plan_hash)
 
-    async def _execute_plan(self, plan: MergePlan) -> MergeResult:
+    async def _execute_plan(self, plan: MergePlan, step_key: bytes) -> MergeResult:
         context, get_time = self._context, asyncio.get_running_loop().time
         started_at = get_time()
         transfers = [
@@ -82,6 +84,7 @@ class MergeRoot:
             raise RefusalError("invalid_sum", str(error)) from error
         computed_at = get_time()
         entries = [Entry(plan.create_pin(blob.digest), blob.data) for blob in blobs]
+        self._step_feed.publish_step(compute_topic(step_key, plan.lineage), entries[1].pin, blobs[1])
         reach_crash_point("root.before_fsync")
         await self._holder.hold_blobs(entries)
         reach_crash_point("root.after_fsync")

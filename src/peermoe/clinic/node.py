@@ -14,6 +14,7 @@ from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.mask_sums import MaskSums
 from peermoe.blobs.messages import Fetch, Reduce, Store, SumSeeds
 from peermoe.blobs.reducer import Reducer
+from peermoe.blobs.step_feed import StepFeed
 from peermoe.blobs.store import BlobStore
 from peermoe.clinic.approval import ApprovedChannel
 from peermoe.clinic.author import Author
@@ -117,15 +118,14 @@ class ClinicNode:
         check_disk_limit(config, codec)
         self._capacity_bytes = config.disk_limit_mb and config.disk_limit_mb * 1e6
         store = BlobStore(config.state_directory, self._capacity_bytes, tasks, environment)
+        cached_count = _CACHED_EXPERT_COUNT if config.listen_address else 0
         exchange = BlobExchange(
             self.endpoint,
             tasks,
             worker,
             self._read_local_blob,
             max_blob_bytes=max(layout.max_file_size + 4096, codec.max_size, packages.max_size),
-            cache_bytes=max(_CACHED_EXPERT_COUNT * layout.expert.file_size, _MIN_CACHE_BYTES)
-            if config.listen_address
-            else 0,
+            cache_bytes=max(cached_count * layout.expert.file_size, _MIN_CACHE_BYTES),
             slot_count=config.upload_slots,
         )
         exchange.read_public = self._read_public_blob
@@ -181,7 +181,8 @@ class ClinicNode:
         self.latest = LatestChannel(context, self.model, weights, self.training, bounds, served_directory)
         self._releases = ReleaseLoader(context, config, storage, self.training)
         self.approved = ApprovedChannel(context, self._releases, self.training, bounds)
-        self._merge_root = MergeRoot(context, self.reducer, self.holder)
+        self.step_feed = StepFeed(exchange, tasks, self.model.find_route)
+        self._merge_root = MergeRoot(context, self.reducer, self.holder, self.step_feed)
         self.rounds = RoundDriver(context, self.model, self.latest, self.training, self.author)
         self.witness: WitnessLink | None = None
         if config.witness:
@@ -219,6 +220,7 @@ class ClinicNode:
             case control.Assignment():
                 self._open_connections(peer for peers in message.holders.values() for peer in peers[:2])
                 self.author.handle_event(message)
+                self.step_feed.follow_experts(message.step_key, message.holders)
             case control.Receipt():
                 self._seen_sequence = max(self._seen_sequence, message.sequence)
                 self.author.handle_event(message)
@@ -236,10 +238,11 @@ class ClinicNode:
             case control.StartSum():
                 self.reducer.start_sum(message.node)
             case control.Merge():
-                context.tasks.start_task(self._merge_root.run_plan(message.plan))
+                context.tasks.start_task(self._merge_root.run_plan(message.plan, message.step_key))
             case control.Relays():
                 self._open_connections(filter(None, [*message.path[:1], message.backup]))
                 self.model.set_relays(message)
+                self.step_feed.renew_subscriptions()
                 self._releases.relay_path = message.path
             case control.Approval():
                 self.approved.handle_approval(message)
@@ -399,7 +402,8 @@ class _PeerHandler:
         return node.reducer.serve_reduce(request)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
-        raise RefusalError("forbidden", "a peer may not send notifications")
+        if self._node.context.link.joined_sequence is not None:
+            self._node.step_feed.handle_notification(connection, body)
 
 
 class _CoordinatorHandler:

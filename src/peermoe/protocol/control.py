@@ -538,6 +538,8 @@ class Assignment(_Message, frozen=True):
     undecided_experts: list[int] = []
     # Like `keys`: their failure domains, or an empty string, if no domain may get two key shares.
     domains: dict[str, str] = {}
+    # It differs in each round, and names the topics under which roots push their steps.
+    step_key: bytes = b""
 
 
 class Holders(_Message, frozen=True, omit_defaults=True):
@@ -588,6 +590,8 @@ class Discard(_Message, frozen=True):
 
 class Merge(_Message, frozen=True):
     plan: MergePlan
+    # That of the round's assignments.
+    step_key: bytes = b""
 
 
 class StartSum(_Message, frozen=True):

@@ -10,7 +10,7 @@ from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Priority
 from peermoe.errors import RefusalError
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Relays
+from peermoe.protocol.control import Head, Relays
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.updates import Update, choose_sources
 from peermoe.serving.versions import ServedVersion
@@ -38,7 +38,7 @@ class Downloader:
         self._downloaded: deque[tuple[Update, list[Transfer]]] = deque()
         self._loop = asyncio.get_running_loop()
         exchange.find_cached = self._cached_steps.get
-        self._name = exchange.endpoint.identity.name
+        self.name = exchange.endpoint.identity.name
         self._store = store
         self._exchange = exchange
         self._choose_worker = choose_worker
@@ -72,14 +72,14 @@ class Downloader:
         previous, self.relays = self.relays, relays
         for update in updates if relays.path[:1] != previous.path[:1] else ():
             for digest, size in update.list_blobs():
-                self._exchange.redirect_transfer(digest, size, self._list_sources(update))
+                self._exchange.redirect_transfer(digest, size, self.list_head_sources(update.head))
 
     def raise_priority(self, update: Update) -> None:
         for digest, size in update.list_blobs():
             self._exchange.raise_priority(digest, size, Priority.FOREGROUND)
 
     def _start_transfers(self, update: Update, held: dict[str, Transfer]) -> list[Transfer]:
-        sources = self._list_sources(update)
+        sources = self.list_head_sources(update.head)
         # No expert trains without the shared parts, so they must not queue behind a package.
         priority = Priority.MERGE if update.head.expert == SHARED else update.priority
         return [
@@ -89,8 +89,8 @@ class Downloader:
             for digest, size in update.list_blobs()
         ]
 
-    def _list_sources(self, update: Update) -> list[Source]:
-        head, relays, name = update.head, self.relays, self._name
+    def list_head_sources(self, head: Head) -> list[Source]:
+        relays, name = self.relays, self.name
         sources = list_sources(choose_sources(head, relays.path, name), name)
         if relays.backup and (route := choose_sources(head, (relays.backup,), name)).relays:
             sources.insert(1, list_sources(route, name)[0]._replace(is_backup_relay=True))
@@ -100,7 +100,7 @@ class Downloader:
         for _ in range(min(len(self._downloaded), _INSTALLS_PER_ITERATION)):
             update, transfers = self._downloaded.popleft()
             if error := next(filter(None, (transfer.error for transfer in transfers)), None):
-                if update.steps and any(peer.name == self._name for peer in update.head.holders):
+                if update.steps and any(peer.name == self.name for peer in update.head.holders):
                     # No other holder may answer that the steps are gone, and the package is on this disk.
                     error = RefusalError("not_found", str(error))
                 self._on_finished(update, error)

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Protocol
 
 from peermoe.blobs.codec import Buffer
+from peermoe.blobs.download import Source
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Priority
 from peermoe.durations import DEFERRAL_S, POLL_S
@@ -116,6 +117,13 @@ class LocalModel:
 
     def set_relays(self, relays: Relays) -> None:
         self._downloader.set_relays(relays, self._core.active.values())
+
+    def find_route(self, expert: int) -> tuple[int, list[Source]]:
+        """Return the expert's lineage, and the sources of its next step. Its holders are probably roots."""
+        if (head := self.heads.get(expert)) is None:
+            return expert, []
+        is_holder = any(peer.name == self._downloader.name for peer in head.holders)
+        return head.lineage, [] if is_holder else self._downloader.list_head_sources(head)
 
     # Rounds
 

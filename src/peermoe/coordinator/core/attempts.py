@@ -167,7 +167,7 @@ class Attempt:
             self._authorise_batches(child)
 
     def _add_roots(self, roots: Sequence[str]) -> None:
-        message = Merge(self.plan)
+        message = Merge(self.plan, self._context.step_key)
         for root in roots:
             self.roots[root] = self._context.fleet.now
             self._context.outbox.send_message(root, message)

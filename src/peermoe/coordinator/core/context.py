@@ -26,6 +26,8 @@ class Context:
         self.authors = AuthorAdmission(state, self.fleet)
         self.keys = KeyDirectory(self.fleet)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec)
+        # `Assignment.step_key` of the latest round.
+        self.step_key = b""
         # lineage -> a version number that its head is to reach, because a client has seen it elsewhere
         self.required_numbers: dict[int, int] = {}
         # release -> when a rollback to it last had to wait

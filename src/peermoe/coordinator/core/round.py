@@ -161,6 +161,7 @@ class Round:
                 keys=self._context.keys.take_new_keys(clinic, peers),
                 domains=self._context.keys.take_new_domains(clinic, peers),
                 undecided_experts=sorted(participant.undecided),
+                step_key=self._context.step_key,
             )
             self._context.outbox.send_message(clinic, message)
         self._reassigned.clear()

@@ -5,6 +5,8 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from blake3 import blake3
+
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.capacity import choose_fitting_experts
@@ -388,6 +390,9 @@ class Scheduler:
             self._context, self.merges, record, opened_at, self.deadline_s, self._is_last_round()
         )
         self._openings.append((record.round, opened_at))
+        # Only a clinic that receives heads knows all of their digests.
+        digests = [self._state.get_head(lineage).digest for lineage in self._state.lineages]
+        self._context.step_key = blake3(repr((record.opened_at, digests)).encode()).digest(8)
         self._context.heads.tree.rebuild_tree()
         if len(self._openings) == 1:
             self._context.placement.rebalance_groups()
