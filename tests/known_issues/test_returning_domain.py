@@ -1,4 +1,4 @@
-"""A failure domain that returns while masked contributions are saved delays the round, on the virtual clock."""
+"""A failure domain that returns during masked saves delays the round, on the virtual clock."""
 
 import pytest
 from msgspec.structs import replace

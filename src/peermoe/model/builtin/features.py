@@ -245,6 +245,15 @@ def hash_ambiguous_forms(word_terms: Hashes) -> Hashes:
     return combine_hashes(mixed * _INVERSE_MULTIPLIER * _INVERSE_MULTIPLIER, _AMBIGUITY_SALT)
 
 
+def remove_negated_words(text: str) -> str:
+    """Return `text` in lower case, without its negated words and their cues."""
+    tokens = _TOKEN_PATTERN.findall(content := _encode_text(text))
+    cue_indices = [index for index, token in enumerate(tokens) if token in CUES]
+    polarities = iter(compute_polarities(tokens, cue_indices, _create_slash_test(content)))
+    content = _TOKEN_PATTERN.sub(lambda match: b"" if next(polarities) == NEGATED else match[0], content)
+    return content.decode(errors="ignore")
+
+
 def _spell_reading(content: bytes, indices: set[int], is_denial: bool) -> str:
     counter = count()
 

@@ -49,3 +49,11 @@ def compute_logits(
         rows, routed = np.flatnonzero(routes == expert), load_expert(expert)
         logits[:, rows] += routed[HEAD_WEIGHT] @ features[rows].T + routed[HEAD_BIAS][:, None]
     return logits + head @ features.T
+
+
+def replace_encoder_logits(
+    logits: Vector, features: Vector, design: TermDesign, shared: Tensors, general: Expert
+) -> Vector:
+    """Give the term model the general head's share of `logits`. Cohorts' and personal corrections stay."""
+    head, offsets = compose_encoder_head(design, shared, general)
+    return logits + _SHARE * (design.multiply_weights(general[TERM_WEIGHTS]) - head @ features.T - offsets)

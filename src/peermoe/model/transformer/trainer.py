@@ -15,7 +15,7 @@ from peermoe.errors import InputError
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import Indices, Reading
+from peermoe.model.builtin.features import Indices, Reading, remove_negated_words
 from peermoe.model.builtin.label_order import compute_scaled_basis, is_ordered
 from peermoe.model.builtin.measurements import IgnoredCells
 from peermoe.model.builtin.notes import Notes, RoutedNotes, count_routes
@@ -38,7 +38,7 @@ from peermoe.model.protocol import (
     Vector,
 )
 from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
-from peermoe.model.transformer import forward, initial_head, personal
+from peermoe.model.transformer import denials, forward, initial_head, personal
 from peermoe.model.transformer.activations import ActivationCache
 from peermoe.model.transformer.cohort import COHORT_EXPERT, list_common_experts
 from peermoe.model.transformer.encoder import Windows, has_bfloat16_instructions
@@ -372,8 +372,22 @@ class TransformerTrainer(SamplingTrainer):
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, TransformerBatch)
+
+        def predict_without_denials(rows: Indices) -> Vector:
+            texts = [remove_negated_words(batch.texts[row]) for row in rows]
+            # `experts` has only those of the original notes.
+            routed = replace(self._builtin.route_texts(texts, shared), routes=batch.routed.routes[rows])
+            return self._compute_probabilities(replace(batch, routed=routed, texts=texts), shared, experts)
+
+        probabilities = self._compute_probabilities(batch, shared, experts)
+        return denials.resolve_disagreements(batch.routed.features, probabilities, predict_without_denials)
+
+    def _compute_probabilities(
+        self, batch: TransformerBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> Vector:
+        """Return the mixture's probabilities and the term model's, of shape (2, notes, labels)."""
         encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
-        probabilities = np.empty((len(routes), len(self._spec.labels)), np.float32)
+        probabilities = np.empty((2, len(routes), len(self._spec.labels)), np.float32)
         order = np.argsort(list(map(len, batch.texts)), kind="stable")
         for start in range(0, len(order), _PREDICTION_STEP_LENGTH):
             rows = order[start : start + _PREDICTION_STEP_LENGTH]
@@ -382,9 +396,11 @@ class TransformerTrainer(SamplingTrainer):
             features -= shared[initial_head.FEATURE_MEAN]
             design = create_design(batch.routed, rows, shared)
             logits = forward.compute_logits(features, design, routes[rows], shared, experts.__getitem__)
-            probabilities[rows] = compute_probabilities(
-                parts.correct_logits(logits, features, routes[rows])
-            ).T
+            logits = parts.correct_logits(logits, features, routes[rows])
+            by_terms = forward.replace_encoder_logits(
+                logits, features, design, shared, experts[GENERAL_EXPERT]
+            )
+            probabilities[:, rows] = compute_probabilities(logits).T, compute_probabilities(by_terms).T
         return probabilities
 
     def find_abstain_reasons(
