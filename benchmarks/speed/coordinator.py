@@ -8,6 +8,7 @@ from typing import Any, Final
 
 import aiohttp
 import msgspec
+from aiohttp import web
 
 from peermoe.protocol.reports import RoundResult
 from peermoe.testing.cluster.manifest import Node
@@ -56,3 +57,34 @@ class CoordinatorClient:
         while (status := await self.wait_for_json(STATUS_PATH))["round"] < round_number:
             await asyncio.sleep(POLL_INTERVAL_S)
         return status["round_opened_at"] or time.time()
+
+
+class ProgressRelay:
+    """The coordinator's machine passes the round numbers on, so that the others do not load it."""
+
+    def __init__(
+        self, coordinator: CoordinatorClient, session: aiohttp.ClientSession, host: str, port: int
+    ) -> None:
+        self._coordinator, self._session, self._host, self._port = coordinator, session, host, port
+        self._progress: dict[str, int] | None = None
+
+    async def serve_progress(self) -> None:
+        async def answer_request(_: web.BaseRequest) -> web.Response:
+            return web.json_response(self._progress)
+
+        await (runner := web.ServerRunner(web.Server(answer_request), shutdown_timeout=0)).setup()
+        try:
+            await web.TCPSite(runner, self._host, self._port).start()
+            await asyncio.Future()
+        finally:
+            await runner.cleanup()
+
+    async def fetch_progress(self, is_server_host: bool) -> dict[str, int] | None:
+        if is_server_host:
+            status = await self._coordinator.fetch_json(STATUS_PATH)
+            self._progress = status and {key: status[key] for key in ("round", "run_round_count")}
+            return self._progress
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with self._session.get(f"http://{self._host}:{self._port}/") as response:
+                return await response.json()
+        return None

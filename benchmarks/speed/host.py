@@ -18,7 +18,7 @@ import tomli_w
 import uvloop
 
 from benchmarks.speed import monitor
-from benchmarks.speed.coordinator import POLL_INTERVAL_S, STATUS_PATH, CoordinatorClient
+from benchmarks.speed.coordinator import POLL_INTERVAL_S, CoordinatorClient, ProgressRelay
 from benchmarks.speed.driver import RoundDriver, read_ledger
 from benchmarks.speed.notes import append_notes, load_probe_texts, write_notes
 from benchmarks.speed.plan import RELEASE_NAME, Plan, load_plan
@@ -34,8 +34,6 @@ from peermoe.testing.cluster.manifest import Node
 from peermoe.testing.emulator.forwarder import Statistics
 
 _REQUEST_TIMEOUT_S: Final = 5.0
-# A status costs the coordinator time in proportion to the clinics, so a large run's machines ask rarely.
-_POLL_S_PER_HOST: Final = 0.025
 # The other machines stop once no coordinator has answered for this long.
 _SILENCE_S: Final = 6.0
 _EARLY_SILENCE_S: Final = 60.0
@@ -97,6 +95,9 @@ class _HostRun:
             for name in record.nodes:
                 self._running.supervisor.start_node(name)
             self._coordinator = CoordinatorClient(session, manifest.servers)
+            self._progress = ProgressRelay(self._coordinator, session, plan.server_host, plan.first_port - 1)
+            if plan.hosts and self._is_server_host:
+                self._start_task(self._progress.serve_progress())
             self._injector = FaultInjector(manifest, self._running.supervisor, client, record.faults)
             self._role_faults = RoleFaults(
                 plan, self._running, self._coordinator, self._injector, record.faults, directory
@@ -126,9 +127,8 @@ class _HostRun:
     async def _follow_rounds(self) -> None:
         """Return once the coordinator's machine has stopped."""
         closings, answered_at = self._record.round_closings, None
-        interval_s = 0 if self._is_server_host else _POLL_S_PER_HOST * len(self._plan.hosts)
         while True:
-            if status := await self._coordinator.fetch_json(STATUS_PATH):
+            if status := await self._progress.fetch_progress(self._is_server_host):
                 answered_at = time.time()
                 for number in range(len(closings) + 1, status["run_round_count"] + 1):
                     closings[number] = answered_at
@@ -142,7 +142,7 @@ class _HostRun:
                 is_complete = len(closings) >= self._plan.preset.last_round
                 if time.time() > answered_at + (_SILENCE_S if is_complete else _EARLY_SILENCE_S):
                     return
-            await asyncio.sleep(max(POLL_INTERVAL_S, interval_s))
+            await asyncio.sleep(POLL_INTERVAL_S if self._is_server_host else 2 * POLL_INTERVAL_S)
 
     def _prepare_round(self, round_number: int) -> None:
         """Called once the previous round has closed."""

@@ -18,6 +18,8 @@ from peermoe.storage.json_files import encode_json_file
 logger = logging.getLogger(__name__)
 
 _MAX_DEFERRED_POLL_COUNT = 10
+# In a large fleet some absence changes every second, and a save takes the event loop 0.1 ms a clinic.
+_SAVE_INTERVAL_S_PER_CLINIC = 0.01
 
 
 class HistoryRecorder:
@@ -76,7 +78,7 @@ class HistoryRecorder:
                 return
 
     async def record_history(self) -> None:
-        history = self.history
+        history, loop, save_at = self.history, asyncio.get_running_loop(), 0.0
         while True:
             await self._wait_for_update()
             with contextlib.suppress(RefusalError):
@@ -84,8 +86,9 @@ class HistoryRecorder:
             with contextlib.suppress(RefusalError):
                 # Empty, unless a restart or a snapshot has left a gap before the queued records.
                 history.add_records(await self._monitor.read_records(history.sequence))
-            if self._saved_round != history.last_round:
+            if self._saved_round != history.last_round and loop.time() >= save_at:
                 self._saved_round = history.last_round
+                save_at = loop.time() + _SAVE_INTERVAL_S_PER_CLINIC * len(history.clinics)
                 try:
                     await asyncio.to_thread(replace_file, self._path, encode_json_file(history))
                 except InputError as error:
