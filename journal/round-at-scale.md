@@ -5,3 +5,29 @@
 On 32 cores, 28 clinics have one group of holders, no relays and an idle coordinator. Only 1,000 clinics with a core each show whether the
 coordinator's core, the merge of a hot expert or the 50 paused clinics decide the masked round. The smallest cluster for that is 125 machines with
 8 cores, and one for the coordinator. A rehearsal on three machines checks the scripts first.
+
+## Method
+
+`python -m benchmarks.speed run full-size` on 126 virtual machines with 8 AMD EPYC (Milan, AVX2) cores each, one core a clinic. Their traffic crosses
+tunnels that use the same cores, and they are about half as fast as the development machine. Each machine samples its nodes every 0.15 s: CPU time, bytes on the link, and threads in
+disk wait. An interval counts as computing first, then as sending (bytes over the link's rate, in the busier direction), then as disk, and the rest as waiting. A phase's times are medians over the rounds, and its
+seconds are means over the unpaused clinics, up to the moment when 90% are done.
+
+## Before any speed work: `neural` on 636bb2a0
+
+Rounds 3 to 11, with an event trace that costs under 5% of the CPU time. Round time p99 was **10.4 s** (7.9 to 15.4), and all current 14.1 s. Inclusion was at least 99.9%, and the checker found no violation.
+
+| Phase ends when a clinic's experts are | 50% | 90% | Last | Computing | Sending | Disk | Waiting | For |
+|---|---|---|---|---|---|---|---|---|
+| trained and declared | 3.03 | 3.27 | 4.50 | 0.27 | 0.19 | 0.01 | 2.35 | the coordinator, to name holders and to read the declaration |
+| saved | 4.47 | 6.71 | 8.85 | 0.14 | 0.07 | 0.00 | 2.36 | the coordinator, to read 23,000 holders' reports |
+| sealed | 6.78 | 8.94 | 8.94 | 0.15 | 0.04 | 0.00 | 1.82 | the other authors' saves, and one flush of 1.1 s |
+| committed | 7.66 | 9.53 | 9.53 | 0.12 | 0.05 | 0.00 | 0.59 | the seal's commit, mask sums and roots |
+| served | 8.57 | 10.09 | 12.97 | 0.32 | 0.13 | 0.00 | 0.46 | heads and relays |
+| The coordinator | | | | 9.03 | 0.08 | 0.00 | 0.65 | |
+
+The clinics mostly waited, and the coordinator's core was saturated, with 13 CPU seconds a round. The last clinics were last because of their position in its queue, not because of their links: all tiers
+had the same p99. `benchmarks.control_plane` had shown only 3.5 s. It had neither pauses nor splits: each returning clinic made every group choose its holders again (29% of the profile), and
+the matcher had made 190 lineages of the 64. A commit's acknowledgements waited up to 2 s behind clinics' frames. The harness's status polls and the dashboard's saves took 3.5% each.
+
+The `transformer` run was stopped after its first round, because it would have measured the same queue.
