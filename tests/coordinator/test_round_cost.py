@@ -85,7 +85,7 @@ def test_only_the_early_reports_of_a_round_get_the_long_delay():
         delay.count_message(control.Intent(1, {}, [], None))
         delays_s = []
         for index in range(report_count):
-            delays_s.append(delay.get_delay_s())
+            delays_s.append(delay.get_delay_s(0.0))
             delay.count_message(control.Held(Pin(0, 0, create_digest(index), "author")))
         delay.count_message(control.Finished(1, None, 0, 0, 0, 0, MatchReport()))
         return delays_s
@@ -93,7 +93,7 @@ def test_only_the_early_reports_of_a_round_get_the_long_delay():
     assert list_delays(100) == [0.03] * 100
     assert list_delays(100) == [0.18] * 60 + [0.03] * 40
     assert list_delays(10) == [0.18] * 10
-    assert delay.get_delay_s() == 0.03
+    assert [delay.get_delay_s(idle_s) for idle_s in (0.0, 0.015, 1.0)] == [0.03, 0.015, 0.0]
     assert list_delays(10) == [0.03] * 10
 
 

@@ -77,7 +77,7 @@ class CoordinatorLink:
         # Of the bucket, since that one was admitted.
         self._lowest_level = -math.inf
         self._queue: list[ClinicMessage] = []
-        self._flush_due_at = math.inf
+        self._flush_due_at, self._flushed_at = math.inf, -math.inf
         self._started_at, self._disconnected_at = self._loop.time(), math.inf
 
     @property
@@ -86,7 +86,7 @@ class CoordinatorLink:
 
     @property
     def report_delay_s(self) -> float:
-        return self._report_delay.get_delay_s()
+        return self._report_delay.get_delay_s(self._loop.time() - self._flushed_at)
 
     async def maintain_session(
         self, create_hello: Callable[[], Hello], create_evidence: Callable[[], Evidence] = Evidence
@@ -284,7 +284,7 @@ class CoordinatorLink:
     def _flush_messages(self) -> None:
         self._flush_due_at = math.inf
         if self.connection and self.is_welcomed and self._queue:
-            messages, self._queue = self._queue, []
+            messages, self._queue, self._flushed_at = self._queue, [], self._loop.time()
             is_backlog = sum(isinstance(item, Declare) and item.needs_holders for item in messages) > 1
             self.connection.send_notification(
                 link.CompressedFrame(link.compress_frame(messages)) if is_backlog else messages

@@ -19,8 +19,11 @@ class ReportDelay:
         )
         self._report_count = self._early_count = 0
 
-    def get_delay_s(self) -> float:
-        return self._early_delay_s if self._report_count < self._early_count else self._delay_s
+    def get_delay_s(self, idle_s: float) -> float:
+        """`idle_s` has passed since the last frame, so the report of a straggler's upload leaves at once."""
+        if self._report_count < self._early_count:
+            return self._early_delay_s
+        return max(self._delay_s - idle_s, 0.0)
 
     def count_message(self, message: ClinicMessage) -> None:
         match message:

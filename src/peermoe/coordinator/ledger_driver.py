@@ -8,7 +8,7 @@ import secrets
 import time
 from collections.abc import Callable, Coroutine
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -69,6 +69,18 @@ _KEY_TURN_S = 15.0
 # More witnesses than this share failure domains, whose disks can all be old at once. So a recovery that has
 # its quorum waits this long for the positions of the other connected ones.
 _MAX_INDEPENDENT_COUNT, _POSITION_TIMEOUT_S = 5, 0.5
+
+
+class _Call(NamedTuple):
+    request: WitnessRequest
+    sent_at: float
+    reply: asyncio.Future[WitnessReply]
+
+
+def _is_same_append(sent: WitnessRequest, due: WitnessRequest) -> bool:
+    if not (isinstance(sent, Append) and isinstance(due, Append)):
+        return False
+    return sent.batches[0] is due.batches[0] and not due.starts_at_snapshot
 
 
 def _list_revoked_clinic_keys(entries: list[tuple[Batch, NumberedRecords, bool]]) -> set[str]:
@@ -488,13 +500,14 @@ class LedgerDriver:
     async def commit_records(self, records: list[Record], state: LedgerState) -> None:
         """Return once a majority has fsynced `records`, which must be the last ones applied to `state`.
 
-        Raises FencedError.
+        Calls may overlap, but none may start during the commit of a `RoundOpened`. Raises FencedError.
         """
         replication = self._machine
         assert isinstance(replication, Replication)
         numbered = list(enumerate(records, state.sequence - len(records) + 1))
         replication.membership = state.membership
         batch = self._append_batch(replication, encode_payload(records), state.sequence)
+        self._unarchived.append((batch, numbered, False))
         # The ledger is idle while the clinics train, so a snapshot follows the opening of a round.
         is_due = self._is_tail_long() and any(isinstance(record, RoundOpened) for record in records)
         self._tail_bytes += len(batch.payload) + BATCH_OVERHEAD_BYTES
@@ -502,10 +515,9 @@ class LedgerDriver:
         await self.changed.wait_until(lambda: replication.committed_index >= batch.index or self._is_fenced())
         if replication.committed_index < batch.index:
             raise FencedError(f"another coordinator took over from epoch {replication.epoch}")
-        for earlier, earlier_records, starts_at_snapshot in self._unarchived:
+        while self._unarchived and self._unarchived[0][0].index <= batch.index:
+            earlier, earlier_records, starts_at_snapshot = self._unarchived.pop(0)
             self._archive.add_batch(earlier, earlier_records, starts_at_snapshot=starts_at_snapshot)
-        self._archive.add_batch(batch, numbered)
-        self._unarchived = []
         if snapshot_content and self._fits_in_round(payload := compress_content(snapshot_content)):
             # Nothing waits for it; it is known to be committed once the next batch is.
             self._unarchived = [
@@ -654,15 +666,30 @@ class LedgerDriver:
         self.changed.notify_waiters()
         return sent_at >= oldest
 
-    async def _call_witness(self, connection: Connection, request: WitnessRequest) -> WitnessReply:
-        self._call_times[connection] = self._get_time()
+    def _start_call(self, connection: Connection, request: WitnessRequest) -> _Call:
+        # Only `ReadBatches` can be sent to another witness, so only it fails on a stall. Any other
+        # request waits until a paused witness resumes.
+        is_watched = isinstance(request, ReadBatches)
+        reply = asyncio.create_task(connection.call_peer(request, WitnessReply, is_watched=is_watched))
+        reply.add_done_callback(lambda _: discard_futures([reply]))
+        return _Call(request, self._get_time(), reply)
+
+    async def _await_reply(self, connection: Connection, calls: list[_Call]) -> WitnessReply:
+        """Wait for the first of `calls`. Later batches are sent meanwhile, and their calls are appended."""
+        machine, reply = self._machine, calls[0].reply
+        self._call_times[connection] = calls[0].sent_at
+        reply.add_done_callback(lambda _: self.changed.notify_waiters())
         try:
-            # Only `ReadBatches` can be sent to another witness, so only it fails on a stall. Any other
-            # request waits until a paused witness resumes.
-            return await connection.call_peer(
-                request, WitnessReply, is_watched=isinstance(request, ReadBatches)
-            )
+            while not reply.done():
+                if isinstance(machine, Replication) and (
+                    request := machine.get_next_append(calls[-1].request)
+                ):
+                    calls.append(self._start_call(connection, request))
+                else:
+                    await self.changed.wait_for_change()
+            return reply.result()
         finally:
+            discard_futures([] if reply.done() else [call.reply for call in calls])
             self._call_times.pop(connection, None)
 
     async def _wait_for_tokens(self) -> bool:
@@ -680,22 +707,28 @@ class LedgerDriver:
 
     async def _serve_witness(self, name: str, connection: Connection) -> None:
         failing_since: float | None = None
+        calls: list[_Call] = []
         while self.connections.get(name) is connection:
             machine = self._machine
             request = machine.get_request(name) if machine else None
             if machine is None or request is None:
                 await self.changed.wait_for_change()
                 continue
-            if isinstance(machine, Replication) and await self._wait_for_tokens():
+            # An early call counts only if it is the one that is due now.
+            calls = calls if calls and _is_same_append(calls[0].request, request) else []
+            if isinstance(machine, Replication) and not calls and await self._wait_for_tokens():
                 continue
             if isinstance(request, Append) and failing_since:
                 # One batch tests whether a witness can write again.
                 request = msgspec.structs.replace(request, batches=request.batches[:1])
             sent_at = self._get_time()
             try:
-                reply = await self._call_witness(connection, request)
+                calls = calls or [self._start_call(connection, request)]
+                reply = await self._await_reply(connection, calls)
+                request, sent_at, _ = calls.pop(0)
             except (ConnectionError, RefusalError) as error:
                 logger.warning("witness %s failed: %s", name, error)
+                calls = []
                 self._voting_connections.discard(connection)
                 machine.handle_failure(name)
                 self.changed.notify_waiters()

@@ -20,7 +20,7 @@ def run_coordinator(config_path: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
     verify_certificate(config.credentials.certificate_file, config.credentials.ca_file)
     # A round allocates many small objects without cycles; the default threshold would rescan them often.
-    gc.set_threshold(20_000)
+    gc.set_threshold(100_000)
 
     async def start_node(tasks: TaskOwner) -> None:
         genesis = load_genesis(config.genesis_file)

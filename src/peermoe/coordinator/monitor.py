@@ -90,7 +90,7 @@ class Monitor:
     def is_committing(self) -> bool:
         now = asyncio.get_running_loop().time()
         # A commit that takes longer than this is reported as an outage.
-        return now - (self._service.commit_started_at or now) <= STALL_S
+        return now - min(self._service.commit_times, default=now) <= STALL_S
 
     def build_clinic(
         self, name: str, remembered_experts: Iterable[int]

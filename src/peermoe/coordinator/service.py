@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import deque
+from dataclasses import dataclass, field
 
 from peermoe.config import CoordinatorConfig, split_address
 from peermoe.coordinator.archive import Archive
@@ -18,7 +20,7 @@ from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.leader_watch import LeaderWatch
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.read_confirmation import NoTokensError, ReadConfirmation
-from peermoe.coordinator.sessions import Sessions
+from peermoe.coordinator.sessions import Delivery, Sessions, has_welcome, is_output_deferrable
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory
 from peermoe.coordinator.standby_feed import StandbyFeed
@@ -29,6 +31,7 @@ from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
 from peermoe.ledger.lease import STALL_SAMPLE_S, WORK_SAMPLE_S, LeaseTerms
 from peermoe.ledger.records import (
+    BatchSealed,
     ContributionSaved,
     NetworkCreated,
     NodeRevoked,
@@ -57,6 +60,11 @@ _FLUSH_PAUSE_S_PER_CLINIC = 0.00002
 # In a long round the pause also grows to this share of the elapsed time.
 _FLUSH_PAUSE_SHARE = 0.004
 _MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 2 * TICK_S
+# No round waits for the commit of a trainer's save, so a few of them wait for others to share one.
+_MAX_SAVE_DELAY_S, _MAX_DELAYED_SAVE_COUNT = 5 * TICK_S, 64
+# Up to this many commits of these records are in flight at once.
+_MAX_COMMIT_COUNT = 3
+_ROUND_RECORD_TYPES = frozenset({ContributionSaved, BatchSealed, VersionCommitted})
 _RESULT_COUNT = 64
 # Reading the meter takes a system call per connection.
 _METER_PERIOD_S_PER_CONNECTION = 0.001
@@ -69,6 +77,18 @@ UNCONFIRMED_EPOCH = "unconfirmed: the byte allowance has no room to ask the witn
 
 class _ModelReplacedError(Exception):
     """Ends the core and the sessions once the record is committed. New ones continue the same epoch."""
+
+
+@dataclass
+class _Unsent:
+    """What one flush leaves to the next."""
+
+    records: list[Record] = field(default_factory=list)
+    deliveries: list[Delivery] = field(default_factory=list)
+    due_at: float = math.inf
+    # The next flush waits until fewer outputs are in flight.
+    max_count: int = 1
+    superseded_at: float = math.inf
 
 
 class CoordinatorService:
@@ -117,7 +137,9 @@ class CoordinatorService:
         self.results: deque[RoundResult] = deque(maxlen=_RESULT_COUNT)
         # As of the last commit.
         self.progress = Progress()
-        self.commit_started_at: float | None = None
+        # The starts of the commits in flight, and the duration of the last one.
+        self.commit_times: deque[float] = deque()
+        self._commit_s = 0.0
         self._loop = asyncio.get_running_loop()
         self._worker = environment.create_worker("coordinator", 2)
         self._epoch: tuple[CoreDriver, Sessions] | None = None
@@ -127,7 +149,8 @@ class CoordinatorService:
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
-        self._taken_count = self._committed_count = 0
+        # Of the core's outputs. A reader waits for those up to `_awaited_count`.
+        self._taken_count = self._committed_count = self._awaited_count = 0
         self._committed = Signal()
         self.has_new_result = Signal()
         self._copier = HistoryCopier(self.ledger, self.archive, self.limiter)
@@ -196,7 +219,7 @@ class CoordinatorService:
         assert self._epoch
         if subjects := await self._epoch[1].confirmation.list_under_replicated(is_optional=is_optional):
             return subjects
-        timeout_s = self.endpoint.detector.compute_timeout()
+        timeout_s, self._awaited_count = self.endpoint.detector.compute_timeout(), self._taken_count + 1
         is_committed = await self._committed.wait_until(lambda: self.progress.sequence >= sequence, timeout_s)
         return [] if is_committed else ["unconfirmed: the ledger's latest records are not committed"]
 
@@ -214,6 +237,7 @@ class CoordinatorService:
     async def wait_for_flush(self) -> None:
         """A flush without records commits nothing, and so does not prove that the epoch is current."""
         epoch, count = self._epoch, self._taken_count + 1
+        self._awaited_count = count
         is_committed = await self.ledger.wait_for_witnesses(
             self._committed, lambda: self._committed_count >= count, OPERATION_TIMEOUT_S
         )
@@ -275,9 +299,11 @@ class CoordinatorService:
                 logger.info("the model is replaced at sequence %d", view.state.sequence)
                 continue
             finally:
-                self._epoch = self.commit_started_at = None
+                self._epoch = None
                 self.limiter.close_round()
                 await epoch_tasks.cancel_tasks()
+                self.commit_times.clear()
+                self._committed_count = self._taken_count
                 self._clinic_links.end_epoch()
             logger.warning(
                 "epoch %d has ended, because a witness has promised a higher one", view.state.epoch
@@ -322,8 +348,8 @@ class CoordinatorService:
             terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
 
     async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
-        superseded_at, view, allows_repair, genesis = None, core.view, True, core.view.state.genesis
-        reconnected_at = self._loop.time() + 2 * self.limiter.reconnection_s
+        view, allows_repair, genesis = core.view, True, core.view.state.genesis
+        reconnected_at, unsent = self._loop.time() + 2 * self.limiter.reconnection_s, _Unsent()
         while await core.has_input.wait():
             core.has_input.clear()
             started_at = self._loop.time()
@@ -334,53 +360,83 @@ class CoordinatorService:
             is_reconnecting = started_at < reconnected_at and self.limiter.has_low_clinic
             if allows_repair == (self.limiter.is_depleted or is_reconnecting):
                 core.send_event(events.TokenLevelChanged(allows_repair := not allows_repair))
-            for effect in core.send_event(events.Flush()):
-                if isinstance(effect, events.Commit):
-                    output, result = effect.output, effect.closed_round
-                elif isinstance(effect, events.DecideCohorts):
-                    epoch_tasks.start_service(self._decide_cohorts(core, effect))
-                elif isinstance(effect, events.VerifyCopies):
-                    epoch_tasks.start_service(self._verify_copies(core, sessions, effect))
-            self._taken_count += 1
-            deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
-            has_plan = sessions.deliver_plans(deliveries)
-            if output.needs_commit:
-                await self._commit_records(view, output.records)
-                # A majority still answers, so the higher epoch is not that of a coordinator taking over.
-                superseded_at = (
-                    (superseded_at or started_at) if self.ledger.is_superseded_by_minority else None
-                )
-            if result:
-                self.limiter.close_round()
-            if RoundOpened in map(type, output.records):
-                self._update_limiter()
-                self.limiter.open_round()
-            for connection, messages in deliveries:
-                sessions.deliver_messages(connection, messages)
-            if armed_points and has_plan:
-                await asyncio.sleep(0.01)
-                reach_crash_point("coordinator.after_plan")
-            if result:
-                self._publish_result(result)
-            self.progress, self._committed_count = progress, self._taken_count
-            self._committed.notify_waiters()
-            sessions.flushed.notify_waiters()
-            if (
-                output.needs_commit
-                and superseded_at
-                and started_at - superseded_at > 1.5 * OPERATION_TIMEOUT_S
-            ):
-                epoch_tasks.stop_node()
+            epoch_tasks.start_service(self._flush_output(core, sessions, epoch_tasks, unsent))
             pause_s = _compute_flush_pause(view, self.limiter.is_depleted)
             await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
-            if view.state.genesis is not genesis and progress.sequence == view.state.sequence:
+            if self.commit_times and unsent.max_count > 1:
+                # Evenly spaced commits keep the wait for the next one short.
+                due_at = self.commit_times[-1] + self._commit_s / unsent.max_count
+                await self._committed.wait_for_change(max(due_at - self._loop.time(), 0.0))
+            await self._committed.wait_until(
+                lambda: self._taken_count - self._committed_count < unsent.max_count
+            )
+            if view.state.genesis is not genesis and self.progress.sequence == view.state.sequence:
                 raise _ModelReplacedError
+
+    async def _flush_output(
+        self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner, unsent: _Unsent
+    ) -> None:
+        """Nothing suspends it between the flush and the batch, so the batches have the flushes' order."""
+        view, started_at = core.view, self._loop.time()
+        for effect in core.send_event(events.Flush()):
+            if isinstance(effect, events.Commit):
+                output, result = effect.output, effect.closed_round
+                if effect.has_further_work:
+                    core.has_input.set()
+            elif isinstance(effect, events.DecideCohorts):
+                epoch_tasks.start_service(self._decide_cohorts(core, effect))
+            elif isinstance(effect, events.VerifyCopies):
+                epoch_tasks.start_service(self._verify_copies(core, sessions, effect))
+        deliveries, progress = sessions.address_messages(output.messages), view.get_progress()
+        has_plan = sessions.deliver_plans(deliveries)
+        is_awaited = has_plan or self._awaited_count > self._taken_count or not is_output_deferrable(output)
+        records, deliveries = unsent.records + output.records, unsent.deliveries + deliveries
+        if not unsent.records:
+            unsent.due_at = started_at + _MAX_SAVE_DELAY_S
+        is_due = is_awaited or len(records) >= _MAX_DELAYED_SAVE_COUNT or started_at >= unsent.due_at
+        if (records or self.commit_times) and not is_due:
+            unsent.records, unsent.deliveries = records, deliveries
+            sessions.flushed.notify_waiters()
+            return
+        self._taken_count = count = self._taken_count + 1
+        # A plan leaves at once, and must not overtake a Welcome. Each further commit costs tokens.
+        allows_overlap = _ROUND_RECORD_TYPES.issuperset(map(type, records)) and not (
+            self.limiter.is_refill_slow or self.limiter.is_depleted or has_welcome(output)
+        )
+        unsent.records, unsent.deliveries, unsent.max_count = (
+            [],
+            [],
+            _MAX_COMMIT_COUNT if allows_overlap else 1,
+        )
+        if records or output.needs_commit:
+            await self._commit_records(view, records)
+            # A majority still answers, so the higher epoch is not that of a coordinator taking over.
+            is_superseded = self.ledger.is_superseded_by_minority
+            unsent.superseded_at = min(unsent.superseded_at, started_at) if is_superseded else math.inf
+            if started_at - unsent.superseded_at > 1.5 * OPERATION_TIMEOUT_S:
+                self._loop.call_soon(epoch_tasks.stop_node)
+        await self._committed.wait_until(lambda: self._committed_count == count - 1)
+        if result:
+            self.limiter.close_round()
+        if RoundOpened in map(type, records):
+            self._update_limiter()
+            self.limiter.open_round()
+        for connection, messages in deliveries:
+            sessions.deliver_messages(connection, messages)
+        if armed_points and has_plan:
+            await asyncio.sleep(0.01)
+            reach_crash_point("coordinator.after_plan")
+        if result:
+            self._publish_result(result)
+        self.progress, self._committed_count = progress, count
+        self._committed.notify_waiters()
+        sessions.flushed.notify_waiters()
 
     async def _commit_records(self, view: CoreView, records: list[Record]) -> None:
         _reach_record_points(records, "coordinator.before_save_commit", "coordinator.before_version_commit")
-        self.commit_started_at = self._loop.time()
+        self.commit_times.append(self._loop.time())
         await self.ledger.commit_records(records, view.state)
-        self.commit_started_at = None
+        self._commit_s = self._loop.time() - self.commit_times.popleft()
         _reach_record_points(records, "coordinator.after_save_commit", "coordinator.after_version_commit")
         if armed_points and any(isinstance(record, RoundOpened) for record in records):
             reach_crash_point("coordinator.after_round_opened")

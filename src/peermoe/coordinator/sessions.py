@@ -12,6 +12,7 @@ from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch
 from peermoe.blobs.store import Digest
 from peermoe.coordinator.core import events
+from peermoe.coordinator.core.outbox import Output
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.shared_cache import SharedWeightsCache
@@ -19,6 +20,7 @@ from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
 from peermoe.errors import RefusalError
 from peermoe.ledger.models import compute_models_digest
 from peermoe.ledger.promotions import Promotion
+from peermoe.ledger.records import ContributionSaved
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol import control, link
 from peermoe.protocol.byte_limits import compute_urgent_probes, get_max_shared_update_bytes
@@ -296,6 +298,22 @@ def _share_encoded_heads(message: control.CoordinatorMessage) -> control.Coordin
     if type(message) is control.Heads:
         return control.Heads(list(map(_encode_head, message.heads)))
     return message
+
+
+def is_output_deferrable(output: Output) -> bool:
+    """Whether it has only trainers' saves, and messages for which nobody waits."""
+    return (
+        output.needs_commit == bool(output.records)
+        and all(type(record) is ContributionSaved and not record.is_external for record in output.records)
+        and all(
+            type(message) is control.Receipt and not message.is_awaited
+            for message in itertools.chain.from_iterable(output.messages.values())
+        )
+    )
+
+
+def has_welcome(output: Output) -> bool:
+    return any(type(messages[0]) is control.Welcome for messages in output.messages.values() if messages)
 
 
 def _is_deferrable(message: control.CoordinatorMessage) -> bool:

@@ -144,6 +144,18 @@ class Replication:
         min_poll = max(self.required_poll, self._return_poll if is_awaited else 0)
         return promise if progress.confirmed_poll < min_poll else None
 
+    def get_next_append(self, sent: WitnessRequest) -> Append | None:
+        """Return the request that may follow `sent` before its reply, while its commit is still awaited."""
+        if not isinstance(sent, Append) or sent.epoch != self.epoch or len(sent.batches) > 1:
+            return None
+        batch = sent.batches[0]
+        if (
+            batch.is_snapshot
+            or not max(self.committed_index, self._first_own_index) < batch.index < self.last_index
+        ):
+            return None
+        return Append(self.epoch, self._slice_tail(batch.index + 1), False, self._poll)
+
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
         progress = self._progress[witness]
         progress.promised_epoch = reply.promised_epoch

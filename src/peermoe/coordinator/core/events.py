@@ -58,7 +58,7 @@ class ClockStepped(_Item, frozen=True):
 
 
 class Flush(_Item, frozen=True):
-    """Advance the timers. Answered with `Commit`, which must complete before the next `Flush`."""
+    """Advance the timers. Answered with `Commit`. The commits must complete in order."""
 
 
 # Events that answer an effect, or report the shared reducer's progress.
@@ -247,6 +247,8 @@ class Commit(_Item, frozen=True):
 
     output: Output
     closed_round: RoundResult | None
+    # The next `Flush` is due at once.
+    has_further_work: bool = False
 
 
 class DecideCohorts(_Item, frozen=True):

@@ -181,7 +181,8 @@ class CoordinatorMachine:
             self._complete_departures()
         current = self._scheduler.round
         self._context.heads.flush_heads(current.filter_merged if current else set)
-        self._effects.append(events.Commit(self._context.outbox.take_output(), self._closed_round))
+        output, has_further_work = self._context.outbox.take_output(), bool(current and current.has_due_seals)
+        self._effects.append(events.Commit(output, self._closed_round, has_further_work))
         self._closed_round = None
         if self._scheduler.match_reports is not None and not self._is_deciding_cohorts:
             self._is_deciding_cohorts = True

@@ -22,6 +22,8 @@ from peermoe.transport.endpoint import Peer
 # A clinic that has missed this many seals is not awaited until it finishes in time again.
 _MAX_MISSED_ROUND_COUNT = 2
 _MAX_TRAINING_S = 1800.0
+# After this many contributions, the plans of the longest merges leave before further lineages are sealed.
+_MAX_SEALED_COUNT = 1500
 _MIN_CLINICS_PER_RETURNED = 300
 # The share is above a third, so that a failure of that many clinics is still noticed at once.
 _MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE, _UNPROBED_S_PER_CLINIC = 200, 0.4, 0.002
@@ -82,7 +84,7 @@ class Round:
         self.seal_deadline = context.fleet.now + deadline_s
         self.merge_deadline = self.seal_deadline + deadline_s / 2
         self.phase_started_at = context.fleet.now
-        self.has_all_intents = self.is_extended = False
+        self.has_all_intents = self.is_extended = self.has_due_seals = False
         self.participants: dict[str, _Participant] = {}
         self._context = context
         self._state = context.state
@@ -381,6 +383,7 @@ class Round:
             self.phase_started_at = self._fleet.now
 
     def advance_lineages(self) -> None:
+        self.has_due_seals = False
         collecting = {key: entry for key, entry in self._lineages.items() if entry.stage is _COLLECTING}
         if collecting:
             self._stop_awaiting_stragglers()
@@ -389,9 +392,14 @@ class Round:
         if not self.has_all_intents:
             return
         self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
-        for lineage, entry in collecting.items():
-            if is_overdue or entry.unsaved <= unawaited:
-                self._seal_lineage(lineage, entry)
+        due = [key for key, entry in collecting.items() if is_overdue or entry.unsaved <= unawaited]
+        sealed_count = 0
+        for lineage in sorted(due, key=lambda key: -len(self._state.lineages[key].pending)):
+            self.has_due_seals = sealed_count >= _MAX_SEALED_COUNT and self._fleet.now < self.merge_deadline
+            if self.has_due_seals:
+                return
+            sealed_count += len(self._state.lineages[lineage].pending)
+            self._seal_lineage(lineage, collecting[lineage])
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")
 
