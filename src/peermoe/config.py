@@ -87,6 +87,15 @@ class RoundConfig(Section, frozen=True, kw_only=True):
     checkpoint_days: Annotated[int, Meta(ge=0, le=366)] = 30
 
 
+class PromotionConfig(Section, frozen=True, kw_only=True):
+    """Promotes releases without an operator. See docs/releases.md."""
+
+    interval_s: Positive
+    first_clinics: Annotated[list[str], Meta(min_length=1)]
+    # How long only `first_clinics` serve a release.
+    trial_s: Positive = 86_400.0
+
+
 class EnrolmentConfig(Section, frozen=True, kw_only=True):
     listen_address: Address
     ca_key_file: Path
@@ -113,6 +122,7 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     link: LinkConfig = LinkConfig(uplink_mbps=2000.0, downlink_mbps=2000.0)
     rounds: RoundConfig = RoundConfig()
     enrolment: EnrolmentConfig | None = None
+    promotion: PromotionConfig | None = None
 
 
 class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
@@ -137,6 +147,8 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
     train: bool = True
     # "package.module:function" or "file.py:function", for a model that is not part of peermoe.
     model_factory: str | None = None
+    # Further ones, for the next model or for a release of an earlier one.
+    other_model_factories: tuple[str, ...] = ()
     # A file of words that this clinic keeps besides the network's, or "none" to turn its filter off.
     vocabulary: Path | None = None
     # The model's encoder, for a clinic without access to the model hub.

@@ -14,7 +14,8 @@ async def test_leaving_clinic_fits_a_release_as_configured(tmp_path, is_training
         storage = Mock(definition=Mock(create_trainer=lambda _: BiasTrainer()))
         storage.open_release().open_versions = clinic.store.list_versions
         clinic.ingestion.prepare_notes = AsyncMock(return_value=Mock())
+        storage.open_model.return_value, storage.genesis = storage, clinic.context.genesis
         loader = ReleaseLoader(clinic.context, clinic.config, storage, clinic.training)
         # As `POST /v1/leave` does.
         clinic.training.is_enabled = False
-        assert (await loader.fit_manifest({})).load_personal()["bias"].any() == is_training
+        assert (await loader.fit_manifest("", {})).load_personal()["bias"].any() == is_training

@@ -116,8 +116,9 @@ async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, t
             clinic.trainer.import_personal(earlier)
             storage = Mock(definition=network.definition)
             storage.open_release().open_versions = clinic.store.list_versions
+            storage.open_model.return_value, storage.genesis = storage, clinic.context.genesis
             loader = ReleaseLoader(clinic.context, clinic.config, storage, clinic.training)
-            digests.add((await loader.fit_manifest({})).compute_digest())
+            digests.add((await loader.fit_manifest("", {})).compute_digest())
     assert len(digests) == 1
 
 
@@ -135,8 +136,10 @@ async def test_restart_without_notes_never_joins_the_stored_fit_with_newer_weigh
 async def test_offline_export_without_notes_has_the_served_parts(network, tmp_path, is_training):
     async with start_clinic(network, tmp_path, NOTES, is_training) as clinic:
         expected = clinic.latest.bundle.personal
-    storage = Mock(open_weights=lambda _: network.open_store(tmp_path / "checkpoints"))
-    personal = offline_export.open_stored_model(clinic.config, network.genesis, storage, None, 0).personal
+    storage = Mock(
+        genesis=network.genesis, open_weights=lambda _: network.open_store(tmp_path / "checkpoints")
+    )
+    personal = offline_export.open_stored_model(clinic.config, storage, None, 0).personal
     assert expected["offsets"].any() == is_training
     assert {name: item.tolist() for name, item in personal.items()} == {
         name: item.tolist() for name, item in expected.items()

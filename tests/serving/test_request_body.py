@@ -10,12 +10,18 @@ import pytest
 from peermoe.errors import RefusalError
 from peermoe.model import registry
 from peermoe.serving.api import PredictionApi
+from peermoe.serving.bundle import Bundle
 
 
 def decode_notes(content):
     predictor = mock.AsyncMock()
     spec = registry.create_spec("builtin", "12")
-    api = PredictionApi(spec, predictor, mock.AsyncMock(), mock.AsyncMock(return_value=None))
+    api = PredictionApi(
+        spec,
+        predictor,
+        mock.AsyncMock(return_value=Bundle({}, None, {}, ())),
+        mock.AsyncMock(return_value=None),
+    )
     asyncio.run(api._predict_content(None, content))
     return predictor.predict_texts.call_args.args[0]
 

@@ -36,6 +36,7 @@ class ApprovalHarness:
         loader.fit_manifest.side_effect = self._fit_manifest
         loader.predict_with_manifest.side_effect = lambda manifest, *_: manifest.personal
         loader.open_bundle.return_value = Bundle({}, None, {}, ())
+        loader.filter_comparable = Mock()
         self.training = training = Mock(ingestion=self.ingestion, is_personalised=True)
         bounds = Mock(record_approval=lambda _: AsyncMock())
         self.channel = ApprovedChannel(self._context, loader, training, bounds)
@@ -64,6 +65,6 @@ class ApprovalHarness:
         await self.apply_approval(promotion)
         return self.channel.served_manifest.personal
 
-    def _fit_manifest(self, blobs):
+    def _fit_manifest(self, _, blobs):
         notes = self.train_notes
         return Manifest(blobs, notes or b"", has_notes=bool(notes))

@@ -20,7 +20,8 @@ def is_operator_action(record: records.Record) -> bool:
     if isinstance(record, records.ReleaseCreated | records.ReleaseDeleted):
         return bool(record.actor) or not record.name.startswith(records.DAILY_PREFIX)
     if isinstance(record, records.VersionRolledBack):
-        return not record.replaces_lost_head
+        # A conversion is part of its `ModelReplaced`.
+        return not (record.replaces_lost_head or (record.replaces_model and record.release is None))
     return isinstance(record, records.OperatorRecord)
 
 
@@ -45,7 +46,11 @@ def _describe_action(record: records.Record) -> list[str]:
     fields = msgspec.to_builtins(record)
     action, actor, time = fields.pop("type"), fields.pop("actor", ""), fields.pop("time", None)
     reason = fields.pop("operator_reason" if isinstance(record, records.NodeRevoked) else "reason", "")
-    names = _ROLLBACK_FIELDS if isinstance(record, records.VersionRolledBack) else fields.keys() - {"digest"}
+    names = (
+        _ROLLBACK_FIELDS
+        if isinstance(record, records.VersionRolledBack)
+        else fields.keys() - {"digest", "model"}
+    )
     details = {name: value for name, value in fields.items() if name in names and value not in (None, (), {})}
     time_text = "" if time is None else datetime.fromtimestamp(time, UTC).isoformat(timespec="seconds")
     return [time_text, actor, action, msgspec.json.encode(details).decode(), reason]

@@ -29,6 +29,7 @@ _COMMANDS: Final = {
     "round": "peermoe.cli.rounds:app",
     "release": "peermoe.cli.release:manage_releases",
     "promote": "peermoe.cli.approval:promote_release",
+    "model": "peermoe.cli.model:app",
     "token": "peermoe.cli.tokens:app",
     "rollback": "peermoe.cli.release:roll_back_model",
     "revoke": "peermoe.cli.revocation:revoke_nodes",

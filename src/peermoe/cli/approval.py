@@ -19,7 +19,7 @@ _POLL_S: Final = 0.5
 _MAX_NAMED_COUNT: Final = 10
 
 
-def _format_names(names: Sequence[str], list_all: bool = False) -> str:
+def format_names(names: Sequence[str], list_all: bool = False) -> str:
     shown = names if list_all else names[:_MAX_NAMED_COUNT]
     return ", ".join(shown) + (f" and {len(names) - len(shown)} more" if len(shown) < len(names) else "")
 
@@ -38,7 +38,7 @@ def format_served_releases(clinics: Sequence[ClinicView], list_all: bool) -> lis
             state = f"Not yet serving release {clinic.promoted_release}"
             state += f", still {served}" if clinic.served_release else ""
         groups[state].append(clinic.name)
-    return [f"{state}: {_format_names(names, list_all)}" for state, names in sorted(groups.items())]
+    return [f"{state}: {format_names(names, list_all)}" for state, names in sorted(groups.items())]
 
 
 def promote_release(
@@ -65,8 +65,8 @@ def promote_release(
     answer = api.request_json("POST", "/v1/promotions", body, _COMPARISON_TIMEOUT_S + HTTP_TIMEOUT_S)
     version, deadline = answer["version"], time.monotonic() + timeout_s
     if absences := [f"{clinic} ({quote(code)})" for clinic, code in answer["uncompared_clinics"].items()]:
-        typer.echo(f"Not compared with the approved release at {_format_names(absences)}.", err=True)
-    subject = _format_names(clinics) if clinics else "all clinics"
+        typer.echo(f"Not compared with the approved release at {format_names(absences)}.", err=True)
+    subject = format_names(clinics) if clinics else "all clinics"
     typer.echo(f"Promoted release {name} as version {version} for {subject}.")
     while True:
         fleet = msgspec.convert(api.request_json("GET", "/v1/fleet?confirm=false"), FleetView)

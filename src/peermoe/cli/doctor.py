@@ -40,8 +40,10 @@ from peermoe.enrolment import authority, client
 from peermoe.enrolment.invitation import format_time
 from peermoe.enrolment.messages import NetworkDescription, ProbeReply, ProbeRequest
 from peermoe.enrolment.storage_address import check_storage_peer
+from peermoe.enrolment.stored_model import load_current_genesis
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.tls import create_tls_context, load_certificate_chain
+from peermoe.ledger.models import get_founding_record
 from peermoe.ledger.records import load_genesis
 from peermoe.model.layout import ModelLayout
 from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
@@ -123,7 +125,7 @@ def _check_state_directory(config: NodeConfig) -> str:
     except OSError as error:
         raise InputError(f"cannot write to {existing}: {error.strerror}") from error
     free_bytes = shutil.disk_usage(existing).free
-    model_bytes = ModelLayout(load_genesis(config.genesis_file).model).model_bytes
+    model_bytes = ModelLayout(load_current_genesis(config).model).model_bytes
     if free_bytes < model_bytes:
         raise InputError(
             f"only {format_bytes(free_bytes)} are free, and the model takes {format_bytes(model_bytes)}"
@@ -133,12 +135,12 @@ def _check_state_directory(config: NodeConfig) -> str:
 
 def _check_model(config: ClinicConfig) -> str:
     check_storage_peer(config)
-    spec = load_clinic_model(load_genesis(config.genesis_file).model, config).spec
+    spec = load_clinic_model(load_current_genesis(config).model, config).spec
     return f"{spec.name}, {spec.expert_count} experts"
 
 
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
-    spec = load_genesis(config.genesis_file).model
+    spec = load_current_genesis(config).model
     snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.get_columns()))
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
     spec = load_clinic_model(spec, config).spec
@@ -274,7 +276,7 @@ def _create_client(config: ClinicConfig, credentials: Credentials | None = None)
 
 
 def _check_membership(config: ClinicConfig, query: _CoordinatorQuery) -> str:
-    expected, actual = query.fetch_network().genesis, load_genesis(config.genesis_file)
+    expected, actual = get_founding_record(query.fetch_network().genesis), load_genesis(config.genesis_file)
     if actual != expected:
         difference = describe_spec_mismatch(expected.model, actual.model) or "not in the model"
         raise InputError(

@@ -42,6 +42,7 @@ from peermoe.enrolment.joining import SiteOptions, join_network
 from peermoe.enrolment.messages import InvitationRequest
 from peermoe.enrolment.offline_store import OfflineStore
 from peermoe.enrolment.operator_client import commit_invitations
+from peermoe.enrolment.stored_model import load_current_genesis
 from peermoe.errors import InputError
 from peermoe.ledger.membership import MAX_WITNESS_COUNT, count_shortfall
 from peermoe.ledger.records import NetworkCreated, load_genesis
@@ -431,9 +432,7 @@ def join_as_clinic(
     witness = f" and {result.invitation.witness}" if result.invitation.witness else ""
     typer.echo(f"Enrolled {result.invitation.clinic}{witness}.")
     config = load_config(result.config_file, ClinicConfig)
-    for declared in (
-        load_genesis(config.genesis_file).model.apply_local_units(config.notes.columns).get_columns()
-    ):
+    for declared in load_current_genesis(config).model.apply_local_units(config.notes.columns).get_columns():
         if declared.input_unit:
             typer.echo(
                 f"Column {declared.name!r} is read in {declared.input_unit}; see `columns` under [notes]."

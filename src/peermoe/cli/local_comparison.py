@@ -14,8 +14,8 @@ from peermoe.config import ClinicConfig
 from peermoe.data.exports import check_exports
 from peermoe.data.notes import Notes
 from peermoe.data.schema import bind_columns
+from peermoe.enrolment.stored_model import load_current_genesis
 from peermoe.errors import InputError
-from peermoe.ledger.records import load_genesis
 from peermoe.model.evaluation import Evaluation, evaluate_predictions
 from peermoe.model.prediction import Predictions
 from peermoe.model.registry import load_clinic_model
@@ -65,7 +65,7 @@ def compare_with_local_only(
     labels, candidates = np.asarray(test.label_indices), {}
     with tempfile.TemporaryDirectory() as cache_directory:
         config = msgspec.structs.replace(config, state_directory=Path(cache_directory))
-        model = load_clinic_model(load_genesis(config.genesis_file).model, config)
+        model = load_clinic_model(load_current_genesis(config).model, config)
         note_format = bind_columns(config.notes, model.spec.get_columns())
         notes = check_exports(data_directory, model.spec.labels, note_format).train
         training = LocalOnlyTraining(model, notes.texts, notes.label_indices)

@@ -189,7 +189,7 @@ def parse_labels(text: str) -> tuple[str, ...]:
     return tuple(label.strip() for label in text.split(","))
 
 
-def _parse_model_option(text: str) -> tuple[str, float | int | str | bool]:
+def parse_model_option(text: str) -> tuple[str, float | int | str | bool]:
     key, separator, value = (part.strip() for part in text.partition("="))
     if not key or not separator:
         raise InputError(f"--model-option is {text!r}; expected KEY=VALUE")
@@ -213,7 +213,7 @@ def parse_model_overrides(
     """Return the fields of `ModelSettings` that the user gave."""
     fields = {
         "model": model and resolve_factory(model, Path.cwd()),
-        "options": dict(map(_parse_model_option, model_options)) if model_options else None,
+        "options": dict(map(parse_model_option, model_options)) if model_options else None,
         "labels": None if labels is None else parse_labels(labels),
         "expert_bytes": None if expert_size is None else parse_size(expert_size),
         "encoding": encoding,

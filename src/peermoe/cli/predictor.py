@@ -116,7 +116,7 @@ def open_predictor(source: ModelSource) -> Predictor:
             lambda texts: model.predict_texts(texts).format_rows(labels),
         )
     api = find_clinic(source.config, source.cluster, source.clinic)
-    schema = api.request_json("GET", "/v1/schema")
+    schema = api.request_json("GET", "/v1/schema" + (f"?channel={source.channel}" if source.channel else ""))
     return Predictor(
         schema["labels"],
         msgspec.convert(schema["declarations"], list[Column]) if schema["columns"] else (),

@@ -1,6 +1,8 @@
 """The clinic's HTTP API."""
 
+import asyncio
 import contextlib
+from collections.abc import Mapping
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,22 +11,25 @@ import safetensors
 from aiohttp import web
 
 from peermoe.blobs.store import compute_digest
+from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core.author import RecordedRefusalError
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.prediction_process import PredictionProcess, is_small_builtin_model
+from peermoe.clinic.prediction_process import PredictionProcess, has_prediction_process
 from peermoe.clinic.stale import StaleBundles
 from peermoe.clinic.token_api import TokenRevocations
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_query, read_body
 from peermoe.http_api.operations import BINARY, Operation
 from peermoe.http_api.server import ApiServer
 from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import format_contribution_id, format_expert
-from peermoe.model.protocol import SHARED
+from peermoe.model.protocol import SHARED, ModelSpec
 from peermoe.protocol.answers import Channel, SavedContribution, ServedExpert, ServedExperts
 from peermoe.protocol.control import Declaration, ExampleCount, Leave
 from peermoe.runtime.child import Child
+from peermoe.runtime.loops import run_on_loop
 from peermoe.serving.api import PredictionApi, VersionNumber, parse_expert, send_parts, stream_parts
 from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
@@ -72,19 +77,21 @@ class ClinicApi:
     def __init__(self, node: ClinicNode, child: Child | None = None) -> None:
         """`child` becomes the prediction process."""
         self._node = node
-        self._context = node.context
+        self._loop = asyncio.get_running_loop()
+        self._has_new_model = False
         spec = node.context.genesis.model
-        is_inline = is_small_builtin_model(node.config, spec)
-        self._predictor = Predictor(spec.labels, node.context.environment, is_inline)
+        self._predictor = Predictor(spec.labels, node.context.environment)
         prediction = PredictionApi(
             spec,
             self._predictor,
-            node.latest.select_bundle,
+            self._select_latest,
             self._select_approved,
             node.config.notes,
             StaleBundles(node).select_bundle,
         )
-        revocations = TokenRevocations(node.context, node.config)
+        prediction.get_spec = self._get_spec
+        node.on_model_change.append(self._handle_model_change)
+        revocations = TokenRevocations(node)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
         self._process = child and PredictionProcess(node, self.server, child)
         self.server.check_ready = self._check_ready
@@ -102,6 +109,30 @@ class ClinicApi:
                 *revocations.list_routes(),
             ]
         )
+
+    @property
+    def _context(self) -> ClinicContext:
+        return self._node.context
+
+    def _handle_model_change(self) -> None:
+        node, self._has_new_model = self._node, True
+        self._predictor.note_count += self._process.read_counts()[0] if self._process else 0
+        node.tasks.start_task(self.server.set_accepting(True))
+        has_process = has_prediction_process(node.config, node.context.genesis.model)
+        self._process = PredictionProcess(node, self.server, None) if has_process else None
+
+    def _get_spec(self, channel: Channel | None) -> ModelSpec:
+        approved = self._node.approved.served
+        return (channel != "latest" and approved and approved.spec) or self._context.genesis.model
+
+    async def _select_latest(self, min_versions: Mapping[int, int]) -> Bundle:
+        """A request waits for a new model, as it does for a rollback."""
+        if self._has_new_model and not (latest := self._node.latest).is_caught_up:
+            changed = self._node.model.changed
+            await run_on_loop(
+                self._loop, changed.wait_until(lambda: latest.is_caught_up, OPERATION_TIMEOUT_S)
+            )
+        return await self._node.latest.select_bundle(min_versions)
 
     def _check_ready(self) -> None:
         if not self._node.approved.check_ready():

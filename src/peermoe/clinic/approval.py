@@ -51,17 +51,7 @@ class ApprovedChannel:
         self, context: ClinicContext, loader: ReleaseLoader, training: Training, bounds: BoundsRecorder
     ) -> None:
         self.served: Bundle | None = None
-        # Encloses each change of `served`.
-        self.guard_switch: Callable[[Promotion, Manifest], AbstractContextManager[None]] = lambda *_: (
-            nullcontext()
-        )
         self._clinic = context.name
-        self._link = context.link
-        self._tasks = context.tasks
-        self._loader = loader
-        self._store = loader.store
-        self._run_function = loader.worker.run_function
-        self._training = training
         self._bounds = bounds
         self._loop = asyncio.get_running_loop()
         self._has_joined = False
@@ -80,6 +70,21 @@ class ApprovedChannel:
         # Serialises the writers of the store.
         self._lock = asyncio.Lock()
         self._changed = Signal()
+        self.attach_parts(context, loader, training)
+
+    def attach_parts(self, context: ClinicContext, loader: ReleaseLoader, training: Training) -> None:
+        """The channel outlives a replacement of the model, which ends these parts and their tasks."""
+        # Encloses each change of `served`.
+        self.guard_switch: Callable[[Promotion, Manifest], AbstractContextManager[None]] = lambda *_: (
+            nullcontext()
+        )
+        self._link = context.link
+        self._tasks = context.tasks
+        self._loader = loader
+        self._store = loader.store
+        self._run_function = loader.worker.run_function
+        self._training = training
+        training.scorer.approved = loader.filter_comparable(self.served)
         context.tasks.start_service(self._follow_approvals())
         if period_s := context.environment.file_check_period_s:
             context.tasks.start_service(self._scrub_served_release(_SCRUB_PERIOD_COUNT * period_s))
@@ -222,7 +227,7 @@ class ApprovedChannel:
 
     async def _fit_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest:
         """An approved fit never changes, so only a clinic that does not train makes one without notes."""
-        manifest = await self._loader.fit_manifest(blobs)
+        manifest = await self._loader.fit_manifest(release, blobs)
         if self._training.is_personalised and not manifest.has_notes:
             raise RefusalError(
                 "bad_export",
@@ -339,7 +344,10 @@ class ApprovedChannel:
             await self._bounds.record_approval(adoption.promotion.version).wait()
             with self.guard_switch(adoption.promotion, manifest):
                 self.served, self.served_manifest = bundle._replace(promotion=adoption.promotion), manifest
-            self._training.scorer.approved, self._is_damaged = self.served, False
+            self._training.scorer.approved, self._is_damaged = (
+                self._loader.filter_comparable(self.served),
+                False,
+            )
             logger.info("the channel `approved` serves %s", adoption.promotion)
             self._report_version()
             self._changed.notify_waiters()
@@ -364,7 +372,7 @@ class ApprovedChannel:
         await self._training.ingestion.read_exports()
         if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
             blobs = await self._loader.fetch_promotion(promotion)
-            manifest = await self._loader.fit_manifest(blobs)
+            manifest = await self._loader.fit_manifest(promotion.release, blobs)
             if manifest.compute_digest() == adoption.model_digest:
                 return manifest
             self._failed_refit = attempt

@@ -57,6 +57,8 @@ class CoordinatorLink:
         self.connection: Connection | None = None
         self.joined_sequence: int | None = None
         self.is_welcomed = False
+        # Why this clinic cannot have a session, if it knows.
+        self.session_refusal = ""
         # The ledger's record of this clinic's API tokens. Other threads read it, so it is only replaced.
         self.api_tokens: TokenSet | None = None
         self.on_api_tokens: Callable[[], None] = lambda: None
@@ -98,6 +100,14 @@ class CoordinatorLink:
                 tasks.create_task(
                     self.dialer.maintain_connection(address, partial(self._serve_connection, address))
                 )
+
+    def close_connections(self) -> None:
+        """Call before `maintain_session` is cancelled. Later messages are dropped."""
+        self._active_epochs.clear()
+        self._choose_session()
+        for connection in list(self._connected_addresses):
+            connection.abort()
+        self.dialer.start_outage()
 
     def receive_frame(self, connection: Connection, body: bytes) -> list[CoordinatorMessage]:
         """Handle a coordinator's notification, and return its messages if it belongs to the session."""
@@ -156,7 +166,7 @@ class CoordinatorLink:
 
     def describe_wait(self) -> str:
         if self._connected_addresses:
-            return "connected; the coordinator waits for its witnesses"
+            return self.session_refusal or "connected; the coordinator waits for its witnesses"
         return self.dialer.last_error
 
     def check_allowance(self, declaration: Declaration) -> None:

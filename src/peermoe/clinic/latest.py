@@ -17,9 +17,11 @@ from peermoe.clinic.personal_parts import Fit
 from peermoe.clinic.training import Training
 from peermoe.durations import DEFERRAL_S, HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.models import compute_model_id
 from peermoe.ledger.records import format_expert
 from peermoe.model.personalisation import encode_personal_parts
 from peermoe.model.protocol import FROZEN
+from peermoe.model.registry import BUILTIN_MODEL
 from peermoe.protocol.control import Head, Served
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.timeouts import Timer
@@ -80,7 +82,8 @@ class LatestChannel:
         self._changed = model.changed
         self._worker = context.environment.create_worker("bundle-store", 1, _STORE_NICENESS)
         self._fit: Fit | None = None
-        self._stored = read_stored_bundle(directory, context.genesis.network)
+        self._model_id = compute_model_id(context.genesis)
+        self._stored = read_stored_bundle(directory, context.genesis.network, self._model_id)
         self._saved_bundle: Bundle | None = None
         # Of the last build.
         self._error: RefusalError | None = None
@@ -267,7 +270,9 @@ class LatestChannel:
                     requires_notes=bool(self._fit and self._fit.has_notes),
                 )
             initial_experts = find_initial_experts(versions, self._context.genesis.initial_digests)
-            bundle = Bundle(versions, fit.predictor, fit.personal, initial_experts)
+            spec = self._context.genesis.model
+            is_inline = spec.name == BUILTIN_MODEL and self._weights.has_small_experts
+            bundle = Bundle(versions, fit.predictor, fit.personal, initial_experts, None, spec, is_inline)
             if fit is not self._fit or not _are_equal(versions, self.versions):
                 await self._bounds.record_versions(versions)
                 if self.mirror:
@@ -329,6 +334,7 @@ class LatestChannel:
             fit.has_notes,
             ingestion.directory_inode,
             ingestion.link_inodes,
+            self._model_id,
         )
         return self._stored
 

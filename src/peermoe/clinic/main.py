@@ -9,8 +9,9 @@ from pathlib import Path
 import msgspec
 
 from peermoe.clinic.api import ClinicApi
+from peermoe.clinic.model_storage import is_small_builtin_model
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.prediction_process import fork_prediction_process, is_small_builtin_model
+from peermoe.clinic.prediction_process import fork_prediction_process
 from peermoe.clinic.state_owner import (
     StateOwner,
     check_pin_owner,
@@ -24,9 +25,9 @@ from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.authority import get_issue_time, load_certificate, verify_certificate
 from peermoe.enrolment.former_witness import record_revocation, remove_revoked_witness
 from peermoe.enrolment.storage_address import check_storage_peer
+from peermoe.enrolment.stored_model import load_current_genesis, store_current_genesis
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
-from peermoe.ledger.records import load_genesis
 from peermoe.migrations.startup import migrate_clinic_state
 from peermoe.migrations.unowned_state import is_unowned_state
 from peermoe.runtime.process import run_node
@@ -59,11 +60,10 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
     for credentials in filter(None, (config.credentials, config.witness)):
         verify_certificate(credentials.certificate_file, credentials.ca_file)
     enrolled_at = get_issue_time(load_certificate(config.credentials.certificate_file))
-    genesis = load_genesis(config.genesis_file)
+    genesis = load_current_genesis(config)
     owner = create_owner(genesis, HOST_ENVIRONMENT.network.load_identity(config.credentials).name)
     has_owner = verify_state_owner(config.state_directory, owner)
-    is_storage = config.role == "storage"
-    child, storage = (None, None) if is_storage else fork_prediction_process(config, genesis)
+    child, storage = fork_prediction_process(config, genesis)
 
     async def start_node(tasks: TaskOwner) -> None:
         if child and is_small_builtin_model(config, genesis.model):
@@ -85,7 +85,12 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             record_state_owner(config.state_directory, owner)
         if config.witness:
             tasks.start_service(record_revocation(config.witness, lambda: node.endpoint.revoked_keys))
-        api = StorageApi(node) if is_storage else ClinicApi(node, child)
+        node.on_model_change.append(
+            lambda: tasks.start_task(
+                node.context.worker.run_function(store_current_genesis, config, node.context.genesis)
+            )
+        )
+        api = StorageApi(node) if config.role == "storage" else ClinicApi(node, child)
         await api.server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

@@ -147,7 +147,13 @@ class MirroredModel:
         def load_version(expert: int) -> ServedVersion:
             return ServedVersion(*version_ids[expert], bytes, self._load_tensors(expert, version_ids))
 
-        return Bundle(Snapshot(load_version), self._trainer, personal, initial_experts)
+        return Bundle(
+            Snapshot(load_version),
+            self._trainer,
+            personal,
+            initial_experts,
+            is_inline=self._storage.is_inline,
+        )
 
     def _import_personal(self, value: _BundleValue) -> _BundleValue:
         with redact_trainer_errors():
@@ -169,9 +175,10 @@ class MirroredModel:
 
     def _open_release(self, promotion: Promotion, manifest: Manifest) -> Bundle:
         store = ReleaseStore(self._release_path, CacheDirectory(self._release_path))
-        weights = self._storage.open_release(store, manifest.blobs)
+        storage = self._storage.open_model(manifest.model_id)
+        weights = storage.open_release(store, manifest.blobs)
         # A damaged blob is read again by each request, until the clinic has repaired it.
         with contextlib.suppress(RefusalError):
             weights.preload_experts()
-        bundle = self._storage.create_bundle(self._name, weights.open_versions(), manifest.load_personal())
+        bundle = storage.create_bundle(self._name, weights.open_versions(), manifest.load_personal())
         return bundle._replace(promotion=promotion)

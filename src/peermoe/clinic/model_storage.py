@@ -1,21 +1,26 @@
 """What a clinic needs to read its stored weights, none of which needs a network."""
 
+import functools
 import logging
 from collections.abc import Callable, Mapping
 from pathlib import Path
+
+import msgspec
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.package import InitialTensors, PackageCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import ClinicConfig
-from peermoe.errors import InputError
+from peermoe.data.schema import remove_other_columns
+from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.models import compute_model_id, find_model, set_model
 from peermoe.ledger.records import NetworkCreated
 from peermoe.migrations.released_encoding.package import ReleasedEncoding
 from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
-from peermoe.model.protocol import Tensors
-from peermoe.model.registry import load_clinic_model
+from peermoe.model.protocol import ModelSpec, Tensors
+from peermoe.model.registry import BUILTIN_MODEL, load_clinic_model
 from peermoe.protocol.control import ReleaseBlob
 from peermoe.serving.bundle import Bundle, find_initial_experts
 from peermoe.serving.factored import create_factored_reader
@@ -23,12 +28,16 @@ from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import ReleaseStore
 from peermoe.serving.release_weights import ReleaseWeights
 from peermoe.serving.versions import ServedVersion
-from peermoe.serving.weights import WeightStore
+from peermoe.serving.weights import WeightStore, has_small_experts
 from peermoe.storage.cache import CacheDirectory
 
 logger = logging.getLogger(__name__)
 
 _CHANNEL_MEMORY_SHARE = 0.25
+
+
+def is_small_builtin_model(config: ClinicConfig, spec: ModelSpec) -> bool:
+    return spec.name == BUILTIN_MODEL and has_small_experts(spec, config.expert_memory_mb * 1e6)
 
 
 class ModelStorage:
@@ -45,13 +54,32 @@ class ModelStorage:
         self.channel_bytes = _CHANNEL_MEMORY_SHARE * config.expert_memory_mb * 1e6
         self._read_factored = create_factored_reader(self.definition, self.packages)
         self._config = config
-        self._genesis = genesis
+        self.genesis = genesis
         self._verified_experts: set[int] = set()
+        self.model_id = compute_model_id(genesis)
+        self.is_inline = is_small_builtin_model(config, genesis.model)
+        # For the served release and an evaluated one.
+        self._open_earlier_model = functools.lru_cache(2)(self._load_earlier_model)
+
+    def open_model(self, model_id: str) -> "ModelStorage":
+        """Return the storage for a release, which may be of an earlier model. Raises RefusalError."""
+        return self if model_id == self.model_id else self._open_earlier_model(model_id)
+
+    def compute_max_blob_bytes(self) -> int:
+        """A clinic also holds the releases of earlier models."""
+        codecs = (UpdateCodec(item.spec, self.genesis.encoding) for item in self.genesis.earlier_models or ())
+        specs = (self.genesis.model, *(item.spec for item in self.genesis.earlier_models or ()))
+        return max(
+            self.packages.codec.max_size,
+            self.packages.max_size,
+            *(PackageCodec(codec, {}, lambda _: None).max_size for codec in codecs),
+            *(ModelLayout(spec).max_file_size + 4096 for spec in specs),
+        )
 
     def open_weights(self, open_cache: Callable[[Path], CacheDirectory]) -> WeightStore:
         config = self._config
         return WeightStore(
-            self._genesis,
+            self.genesis,
             open_cache(config.state_directory / "checkpoints"),
             config.expert_memory_mb * 1e6,
             bool(config.listen_address),
@@ -69,7 +97,8 @@ class ModelStorage:
             trainer = self.definition.create_trainer(clinic)
             if personal:
                 trainer.import_personal(personal)
-        return Bundle(versions, trainer, personal, find_initial_experts(versions, self.initial_digests))
+        initial_experts = find_initial_experts(versions, self.initial_digests)
+        return Bundle(versions, trainer, personal, initial_experts, None, self.genesis.model, self.is_inline)
 
     def read_tensors(self, expert: int, package: Buffer) -> Tensors:
         if self._read_factored and (tensors := self._read_factored(expert, package)):
@@ -79,7 +108,7 @@ class ModelStorage:
     def create_initial_weights(self, expert: int) -> memoryview | None:
         path = self._config.initial_model_file
         # The operator may delete the file once peers hold its weights.
-        if path and path.exists():
+        if path and self.genesis.model.is_restored and path.exists():
             try:
                 tensors: Tensors | None = ModelFile(path).read_network_weights(self.definition.spec, expert)
             except InputError as error:
@@ -88,8 +117,19 @@ class ModelStorage:
         else:
             tensors = self.definition.create_initial_weights(expert)
         weights = self.layout.get_layout(expert).build_file(tensors) if tensors is not None else None
-        is_expected = weights and compute_digest(weights) == self._genesis.initial_digests[expert]
+        is_expected = weights and compute_digest(weights) == self.genesis.initial_digests[expert]
         return weights if is_expected else None
+
+    def _load_earlier_model(self, model_id: str) -> "ModelStorage":
+        if (model := find_model(self.genesis, model_id)) is None:
+            raise RefusalError("catching_up", "this clinic does not know the release's model yet")
+        notes = remove_other_columns(self._config.notes, model.spec.columns or ())
+        try:
+            return ModelStorage(
+                msgspec.structs.replace(self._config, notes=notes), set_model(self.genesis, model)
+            )
+        except InputError as error:
+            raise RefusalError("missing_code", f"the release's model cannot be loaded: {error}") from error
 
     def _create_seeded_tensors(self, expert: int) -> InitialTensors | None:
         """Every merge and materialisation calls this, so each expert is hashed only once."""

@@ -32,6 +32,7 @@ from peermoe.clinic.precomputation import RoundPrecomputation
 from peermoe.clinic.reachability import ReachabilityReporter, probe_peers
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
+from peermoe.clinic.replacement import ModelPreparation
 from peermoe.clinic.rounds import RoundDriver
 from peermoe.clinic.stored_period import StoredPeriod
 from peermoe.clinic.training import Training
@@ -39,9 +40,11 @@ from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import BYTES_PER_MEGABIT, ClinicConfig
 from peermoe.data.exports import ExportDirectory
 from peermoe.data.schema import bind_columns
+from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.losses import Evidence
+from peermoe.ledger.models import compute_models_digest
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.masking.primitives import KEY_BYTES, KeyPair
@@ -68,6 +71,8 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     | control.SumMasks
     | control.EvaluateRelease
     | control.CompareRelease
+    | control.CheckModel
+    | control.ConvertVersions
     | WitnessRequest
 )
 
@@ -110,28 +115,70 @@ class ClinicNode:
         )
         if self.endpoint.identity.role != tls.CLINIC_ROLE:
             raise InputError(f"{config.credentials.certificate_file} is not a clinic's certificate")
-        self.storage = storage = storage or ModelStorage(config, genesis)
+        self.tasks = tasks
+        # Called with the new model's parts in place.
+        self.on_model_change: list[Callable[[], object]] = []
+        self._environment = environment
+        self._capacity_bytes = config.disk_limit_mb and config.disk_limit_mb * 1e6
+        storage = storage or ModelStorage(config, genesis)
+        check_disk_limit(config, storage.packages.codec)
+        self._store = BlobStore(config.state_directory, self._capacity_bytes, tasks, environment)
+        self._dialer = CoordinatorDialer(self.endpoint)
+        self._served_directory = environment.open_cache(config.state_directory / BOUNDS_DIRECTORY_NAME)
+        self._bounds = BoundsRecorder(self._served_directory, tasks, environment.create_worker("bounds"))
+        self.is_leaving = False
+        previous = self._bounds.previous or VersionBounds()
+        # The stored weights may be behind those that the previous process served.
+        self._seen_sequence, self._served_numbers = previous.approved_version or 0, previous.max_versions
+        # Set until the first Welcome if the state directory names no network. Raises InputError.
+        self.adopt_state: Callable[[bool], None] | None = None
+        # The network's model, while this clinic runs another.
+        self._next_genesis: NetworkCreated | None = None
+        self._create_model_parts(storage)
+        self.approved = ApprovedChannel(self.context, self._releases, self.training, self._bounds)
+        tasks.start_service(period.store_changes(self.context.link))
+        self.witness: WitnessLink | None = None
+        if config.witness:
+            self.witness = WitnessLink(
+                config.state_directory,
+                config.witness,
+                config.coordinator_addresses,
+                self._dialer,
+                tasks,
+                environment,
+            )
+        self.endpoint.handlers = {
+            tls.CLINIC_ROLE: _PeerHandler(self),
+            tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
+        }
+        if config.listen_address:
+            self.endpoint.start_listening(config.listen_address)
+        self.context.tasks.start_service(self._join_network())
+        tasks.start_service(self._follow_models())
+        if config.enrolment_addresses:
+            tasks.start_service(renew_certificates(config, self.endpoint.reload_credentials))
+
+    def _create_model_parts(self, storage: ModelStorage) -> None:
+        """Their tasks have an owner of their own, which ends when the model is replaced."""
+        config, environment, store, genesis = self.config, self._environment, self._store, storage.genesis
+        self.storage, tasks = storage, self.tasks.create_child()
         name, layout, codec = self.endpoint.identity.name, storage.layout, storage.packages.codec
         self.spec, packages = storage.definition.spec, storage.packages
         self._initial_experts = {digest: expert for expert, digest in genesis.initial_digests.items()}
         worker = environment.create_worker("blobs", 2, _WORKER_NICENESS)
-        check_disk_limit(config, codec)
-        self._capacity_bytes = config.disk_limit_mb and config.disk_limit_mb * 1e6
-        store = BlobStore(config.state_directory, self._capacity_bytes, tasks, environment)
         cached_count = _CACHED_EXPERT_COUNT if config.listen_address else 0
         exchange = BlobExchange(
             self.endpoint,
             tasks,
             worker,
             self._read_local_blob,
-            max_blob_bytes=max(layout.max_file_size + 4096, codec.max_size, packages.max_size),
+            max_blob_bytes=storage.compute_max_blob_bytes(),
             cache_bytes=max(cached_count * layout.expert.file_size, _MIN_CACHE_BYTES),
             slot_count=config.upload_slots,
         )
         exchange.read_public = self._read_public_blob
         witness_name = environment.network.load_identity(config.witness).name if config.witness else None
-        link = CoordinatorLink(CoordinatorDialer(self.endpoint), config.coordinator_addresses)
-        tasks.start_service(period.store_changes(link))
+        link = CoordinatorLink(self._dialer, config.coordinator_addresses)
         key_pair = KeyPair(environment.get_random_bytes(KEY_BYTES))
         self.context = context = ClinicContext(
             name,
@@ -149,8 +196,6 @@ class ClinicNode:
         )
         self.weights = weights = storage.open_weights(environment.open_cache)
         store.free_cache_space = weights.free_disk_space
-        served_directory = environment.open_cache(config.state_directory / BOUNDS_DIRECTORY_NAME)
-        bounds = BoundsRecorder(served_directory, tasks, environment.create_worker("bounds"))
         self.model = LocalModel(
             weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
         )
@@ -178,37 +223,44 @@ class ClinicNode:
         self.training = Training(
             context, self.model, trainer, create_trainer, self.ingestion, config, self._health
         )
-        self.latest = LatestChannel(context, self.model, weights, self.training, bounds, served_directory)
+        self.latest = LatestChannel(
+            context, self.model, weights, self.training, self._bounds, self._served_directory
+        )
         self._releases = ReleaseLoader(context, config, storage, self.training)
-        self.approved = ApprovedChannel(context, self._releases, self.training, bounds)
         self.step_feed = StepFeed(exchange, tasks, self.model.find_route)
         self._merge_root = MergeRoot(context, self.reducer, self.holder, self.step_feed)
         self.rounds = RoundDriver(context, self.model, self.latest, self.training, self.author)
-        self.witness: WitnessLink | None = None
-        if config.witness:
-            self.witness = WitnessLink(
-                config.state_directory,
-                config.witness,
-                config.coordinator_addresses,
-                link.dialer,
-                tasks,
-                environment,
-            )
-        self.is_leaving = False
-        previous = bounds.previous or VersionBounds()
-        # The stored weights may be behind those that the previous process served.
-        self._seen_sequence, self._served_numbers = previous.approved_version or 0, previous.max_versions
-        # Set until the first Welcome if the state directory names no network. Raises InputError.
-        self.adopt_state: Callable[[bool], None] | None = None
-        self.endpoint.handlers = {
-            tls.CLINIC_ROLE: _PeerHandler(self),
-            tls.COORDINATOR_ROLE: _CoordinatorHandler(self),
-        }
-        if config.listen_address:
-            self.endpoint.start_listening(config.listen_address)
-        tasks.start_service(self._join_network())
-        if config.enrolment_addresses:
-            tasks.start_service(renew_certificates(config, self.endpoint.reload_credentials))
+        self.preparation = ModelPreparation(context, config, self.holder)
+
+    async def _follow_models(self) -> None:
+        """The witness, the blob store and the channel `approved` go on while the other parts are rebuilt."""
+        changed = self._dialer.changed
+        while await changed.wait_until(lambda: self._next_genesis):
+            genesis, link = self._next_genesis, self.context.link
+            assert genesis
+            try:
+                storage = await self.preparation.load_model(genesis)
+            except RefusalError as error:
+                link.session_refusal = f"the network has a new model, which this clinic cannot load: {error}"
+                logger.error("%s", link.session_refusal)
+                await asyncio.sleep(HTTP_TIMEOUT_S)
+                continue
+            if genesis is not self._next_genesis:
+                continue
+            self._next_genesis = None
+            link.close_connections()
+            await self.context.tasks.cancel_tasks()
+            self._seen_sequence = self._create_evidence().sequence
+            self._served_numbers = self._create_evidence().versions
+            self._create_model_parts(storage)
+            self.context.link.api_tokens = link.api_tokens
+            self.training.is_enabled &= not self.is_leaving
+            self._dialer.limiter.set_allowance(create_allowance(genesis, self._dialer.limiter.period_s))
+            self.approved.attach_parts(self.context, self._releases, self.training)
+            self.context.tasks.start_service(self._join_network())
+            logger.info("this clinic runs the network's new model")
+            for callback in self.on_model_change:
+                callback()
 
     def handle_message(self, message: control.CoordinatorMessage) -> None:
         context = self.context
@@ -254,7 +306,12 @@ class ClinicNode:
                 self.mask_sums.authorise_batch(message.node_hash)
             case control.KeysRevoked():
                 self.endpoint.revoke_keys(set(message.keys))
+            case control.AdoptModel():
+                self.approved.handle_approval(message.approval)
+                self._next_genesis = message.genesis
+                self._dialer.changed.notify_waiters()
             case control.Welcome():
+                self._next_genesis = None
                 self.endpoint.revoke_keys(set(message.revoked_keys))
                 context.link.handle_welcome(message)
                 self._health.send_health()
@@ -350,6 +407,7 @@ class ClinicNode:
                 has_training_notes=config.train and bool(self._health.health.note_count),
                 evidence=self._create_evidence(omits_known=True),
                 capacity_bytes=self._capacity_bytes,
+                models_digest=compute_models_digest(context.genesis),
             ),
             self._create_evidence,
         )
@@ -422,6 +480,10 @@ class _CoordinatorHandler:
             return node.approved.compare_release(request)
         if isinstance(request, control.EvaluateRelease):
             return node.approved.evaluate_release(request)
+        if isinstance(request, control.CheckModel):
+            return node.preparation.check_model(request, bool(node.training.reporter.health.note_count))
+        if isinstance(request, control.ConvertVersions):
+            return node.preparation.convert_versions(request)
         if isinstance(request, control.ConfirmSession):
             if request.digests:
                 return node.holder.verify_blobs(request.digests)
@@ -446,7 +508,7 @@ class _CoordinatorHandler:
                 except InputError as error:
                     # Later messages would declare the other network's contributions, and release its blobs.
                     connection.abort()
-                    self._node.context.tasks.stop_node(error)
+                    self._node.tasks.stop_node(error)
                     return
                 self._node.adopt_state = None
             self._node.handle_message(message)

@@ -9,10 +9,12 @@ from peermoe.clinic.model_storage import ModelStorage
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import check_exports
 from peermoe.data.schema import bind_columns
+from peermoe.enrolment.stored_model import load_current_genesis
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.models import compute_model_id
 from peermoe.ledger.promotions import Adoption, Promotion
-from peermoe.ledger.records import NetworkCreated, format_expert, load_genesis
+from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.migrations.served_bundle import convert_served_files
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
@@ -41,6 +43,7 @@ class _ReadOnlyDirectory(CacheDirectory):
 
 
 class StoredModel(NamedTuple):
+    storage: ModelStorage
     versions: dict[int, ServedVersion]
     personal: Tensors
     promotion: Promotion | None = None
@@ -48,18 +51,14 @@ class StoredModel(NamedTuple):
 
 def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileContent:
     """Raises InputError or RefusalError."""
-    genesis = load_genesis(config.genesis_file)
-    storage = ModelStorage(config, genesis)
-    model = open_stored_model(config, genesis, storage, channel, _ROLLBACK_TIMEOUT_S)
-    return stream_dense_model(storage.definition.spec, genesis.initial_digests, *model)
+    model = open_stored_model(
+        config, ModelStorage(config, load_current_genesis(config)), channel, _ROLLBACK_TIMEOUT_S
+    )
+    return stream_dense_model(model.storage.definition.spec, model.storage.initial_digests, *model[1:])
 
 
 def open_stored_model(
-    config: ClinicConfig,
-    genesis: NetworkCreated,
-    storage: ModelStorage,
-    channel: Channel | None,
-    timeout_s: float,
+    config: ClinicConfig, storage: ModelStorage, channel: Channel | None, timeout_s: float
 ) -> StoredModel:
     """Return the verified model that the channel stored last. Raises InputError or RefusalError."""
     path = config.state_directory / RELEASE_DIRECTORY_NAME
@@ -76,7 +75,7 @@ def open_stored_model(
             )
     if channel == "approved":
         raise InputError(f"{path} has no approved model")
-    return _open_latest_model(config, storage, genesis, timeout_s if bounds.max_versions else 0.0)
+    return _open_latest_model(config, storage, storage.genesis, timeout_s if bounds.max_versions else 0.0)
 
 
 def _open_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption: Adoption) -> StoredModel:
@@ -86,8 +85,9 @@ def _open_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption
     for expert, blob in manifest.blobs.items():
         if releases.read_blob(blob.blob_digest) is None:
             raise _create_damage_error(expert)
+    storage = storage.open_model(manifest.model_id)
     versions = storage.open_release(releases, manifest.blobs).open_versions()
-    return StoredModel(versions, manifest.load_personal(), adoption.promotion)
+    return StoredModel(storage, versions, manifest.load_personal(), adoption.promotion)
 
 
 def _open_latest_model(
@@ -116,14 +116,14 @@ def _open_latest_model(
         personal: Tensors = safetensors.numpy.load(stored.personal)
     else:
         personal = _fit_personal_parts(config, storage, {e: item.tensors for e, item in versions.items()})
-    return StoredModel(versions, personal)
+    return StoredModel(storage, versions, personal)
 
 
 def _read_bundle(config: ClinicConfig, genesis: NetworkCreated) -> StoredBundle | None:
     directory = CacheDirectory(config.state_directory / BOUNDS_DIRECTORY_NAME)
-    stored = read_stored_bundle(directory, genesis.network) or convert_served_files(
-        config.state_directory, genesis.network
-    )
+    stored = read_stored_bundle(
+        directory, genesis.network, compute_model_id(genesis)
+    ) or convert_served_files(config.state_directory, genesis.network)
     return stored if stored and stored.versions else None
 
 

@@ -12,7 +12,7 @@ from functools import partial
 
 from peermoe.clinic import prediction_server
 from peermoe.clinic.model_mirror import ModelPublisher, Slot
-from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.model_storage import ModelStorage, is_small_builtin_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_server import INSTALLATION_ID, READY_MESSAGE, Settings
 from peermoe.config import ClinicConfig
@@ -22,17 +22,18 @@ from peermoe.ledger.records import NetworkCreated
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.neural import MODEL_NAME as NEURAL_MODEL
 from peermoe.model.protocol import SHARED, Model, ModelSpec
-from peermoe.model.registry import BUILTIN_MODEL
 from peermoe.runtime.child import Child, fork_child, spawn_child
 from peermoe.runtime.process import configure_allocator
 from peermoe.runtime.shared_slots import SharedSlots
-from peermoe.serving.weights import has_small_experts
 
 logger = logging.getLogger(__name__)
 
 
-def is_small_builtin_model(config: ClinicConfig, spec: ModelSpec) -> bool:
-    return spec.name == BUILTIN_MODEL and has_small_experts(spec, config.expert_memory_mb * 1e6)
+def has_prediction_process(config: ClinicConfig, spec: ModelSpec) -> bool:
+    is_default = spec.name == NEURAL_MODEL or is_small_builtin_model(config, spec)
+    return config.role != "storage" and (
+        is_default if config.prediction_process is None else config.prediction_process
+    )
 
 
 def fork_prediction_process(
@@ -42,12 +43,10 @@ def fork_prediction_process(
 
     The neural model is loaded first, and returned, so that both processes share one encoder's memory.
     """
-    is_neural = genesis.model.name == NEURAL_MODEL and config.model_factory in (None, NEURAL_MODEL)
-    is_default = is_neural or is_small_builtin_model(config, genesis.model)
-    if not (is_default if config.prediction_process is None else config.prediction_process):
+    if not has_prediction_process(config, genesis.model):
         return None, None
     configure_allocator()
-    if storage := ModelStorage(config, genesis) if is_neural else None:
+    if storage := ModelStorage(config, genesis) if genesis.model.name == NEURAL_MODEL else None:
         _preload_model(storage.definition)
     return fork_child(partial(prediction_server.run_server, storage=storage)), storage
 
@@ -60,7 +59,8 @@ def _preload_model(model: Model) -> None:
 
 
 class PredictionProcess:
-    def __init__(self, node: ClinicNode, server: HttpServer, child: Child) -> None:
+    def __init__(self, node: ClinicNode, server: HttpServer, child: Child | None) -> None:
+        """Its process ends with the node's model. Without `child`, a new interpreter starts."""
         self._node = node
         self._server = server
         self._slots: SharedSlots | None = None
@@ -84,14 +84,18 @@ class PredictionProcess:
         return self._counts
 
     async def _supervise_child(self, child: Child | None) -> None:
-        await self._is_needed.wait()
+        try:
+            await self._is_needed.wait()
+        except asyncio.CancelledError:
+            if child:
+                child.kill_process()
+            raise
         config, context, delay_s = self._node.config, self._node.context, POLL_S
         publisher = ModelPublisher(self._node)
         self._slots = slots = publisher.slots
         if bundle := self._node.latest.bundle:
             await publisher.stage_bundle(bundle)
-        is_inline = is_small_builtin_model(config, context.genesis.model)
-        settings = Settings(config, context.genesis, context.name, is_inline, os.getpid(), INSTALLATION_ID)
+        settings = Settings(config, context.genesis, context.name, os.getpid(), INSTALLATION_ID)
         slots.write_value(Slot.SETTINGS, settings)
         while True:
             started_at = self._loop.time()

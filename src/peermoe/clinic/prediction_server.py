@@ -35,7 +35,6 @@ class Settings(NamedTuple):
     config: ClinicConfig
     genesis: NetworkCreated
     name: str
-    is_inline: bool
     parent_pid: int
     installation_id: int
 
@@ -66,7 +65,7 @@ def _create_server(
     config, spec, parent = settings.config, settings.genesis.model, ParentState(settings.parent_pid)
     model = MirroredModel(slots, storage or ModelStorage(config, settings.genesis), config, settings.name)
     proxy = ApiProxy(lambda pair_end: socket.send_fds(control, [_CONNECTION_MESSAGE], [pair_end.fileno()]))
-    predictor = Predictor(spec.labels, HOST_ENVIRONMENT, settings.is_inline)
+    predictor = Predictor(spec.labels, HOST_ENVIRONMENT)
     prediction = PredictionApi(spec, predictor, model.select_latest, model.select_approved, config.notes)
     prediction.delegate_request = proxy.fetch_content
 

@@ -8,12 +8,14 @@ import msgspec
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.earlier_notes import convert_notes, convert_predictions, select_columns
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.clinic.training import Training
 from peermoe.config import ClinicConfig
 from peermoe.data.notes import Notes
 from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.ledger.promotions import Promotion
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.prediction import Predictions, concatenate_predictions
@@ -50,6 +52,8 @@ class ReleaseLoader:
         # Of the last promotion only.
         self._promoted_contents: dict[Promotion, ReleaseContents] = {}
         self._retry_count = 0
+        # Of the fetched releases.
+        self._model_ids: dict[str, str] = {}
         # From the newest answer. The list in `_promoted_contents` may lack a release evaluated since.
         self._release_names: list[str] = []
         # By release, from the same answer.
@@ -106,41 +110,49 @@ class ReleaseLoader:
         return contents
 
     async def _fetch_contents(self, name: str, contents: ReleaseContents) -> dict[int, ReleaseBlob]:
-        context, blobs = self._context, dict(contents.blobs)
+        storage, blobs = await self._open_storage(contents.model_id), dict(contents.blobs)
+        self._model_ids[name] = contents.model_id
         for expert, blob in contents.blobs.items():
-            if (
-                expert >= 0
-                and context.genesis.model.seeded
-                and blob.digest == context.genesis.initial_digests[expert]
-            ):
-                blobs[expert] = await self._store_initial_package(expert, blob)
+            if storage.genesis.model.seeded and blob.digest == storage.initial_digests[expert]:
+                blobs[expert] = await self._store_initial_blob(storage, expert, blob)
             elif await self.read_blob(blob.blob_digest) is None:
-                await self._fetch_blob(expert, blob, Sources(self.relay_path, contents.holders[expert]))
+                size = blob.package_size or storage.layout.get_layout(expert).file_size
+                await self._fetch_blob(blob, size, Sources(self.relay_path, contents.holders[expert]))
         await self.worker.run_function(self.store.pin_release, name, blobs, self._release_names)
         return blobs
 
-    async def _store_initial_package(self, expert: int, blob: ReleaseBlob) -> ReleaseBlob:
+    async def _open_storage(self, model_id: str) -> ModelStorage:
+        return await self.worker.run_function(self._storage.open_model, model_id)
+
+    async def _store_initial_blob(self, storage: ModelStorage, expert: int, blob: ReleaseBlob) -> ReleaseBlob:
         """An expert that was never trained needs no copy of its weights."""
-        package = self._context.packages.create_initial_package(expert)
+        if expert < 0:
+            if weights := await self.worker.run_function(storage.create_initial_weights, expert):
+                await self.worker.run_function(self.store.write_blob, blob.digest, weights)
+            return ReleaseBlob(blob.version, blob.digest, None, 0)
+        package = storage.packages.create_initial_package(expert)
         if await self.read_blob(digest := compute_digest(package)) is None:
             await self.worker.run_function(self.store.write_blob, digest, package)
         return ReleaseBlob(blob.version, blob.digest, digest, len(package))
 
-    async def _fetch_blob(self, expert: int, blob: ReleaseBlob, sources: Sources) -> None:
-        size = blob.package_size or self._context.layout.get_layout(expert).file_size
+    async def _fetch_blob(self, blob: ReleaseBlob, size: int, sources: Sources) -> None:
         content = await self._context.exchange.fetch_blob(
             blob.blob_digest, size, sources, Priority.BACKLOG, OPERATION_TIMEOUT_S
         )
         await self.worker.run_function(self.store.write_blob, blob.blob_digest, content)
 
-    async def fit_manifest(self, blobs: dict[int, ReleaseBlob]) -> Manifest:
-        """Fit the personal parts on the current notes."""
-        weights, notes = self._storage.open_release(self.store, blobs), self._training.ingestion.train_notes
-        texts, label_indices = (notes.texts, notes.label_indices) if notes else ((), ())
-        trainer = await self._training.run_trainer(
-            lambda: self._storage.definition.create_trainer(self._context.name)
+    async def fit_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest:
+        """Fit the personal parts of a fetched release on the current notes."""
+        storage = await self._open_storage(model_id := self._model_ids.get(release, FOUNDING_MODEL_ID))
+        weights, notes = storage.open_release(self.store, blobs), self._training.ingestion.train_notes
+        notes = await self.worker.run_function(
+            convert_notes, notes or Notes((), ()), self._context.genesis.model, storage.genesis.model
         )
-        prepared = await self._training.ingestion.prepare_notes(trainer, Notes(texts, label_indices))
+        texts, label_indices = notes.texts, notes.label_indices
+        trainer = await self._training.run_trainer(
+            lambda: storage.definition.create_trainer(self._context.name)
+        )
+        prepared = await self._training.ingestion.prepare_notes(trainer, notes)
 
         def fit_parts() -> Manifest:
             load_tensors = Snapshot(weights.open_versions().__getitem__).load_tensors
@@ -148,7 +160,7 @@ class ReleaseLoader:
                 trainer, texts, label_indices, load_tensors, self._is_training, prepared.adopt_notes
             )
             weights.evict_experts()
-            return create_manifest(blobs, personal, bool(texts))
+            return create_manifest(blobs, personal, bool(texts), model_id)
 
         # A model's training code may use process-wide state, such as PyTorch's random generator.
         return await self._training.run_trainer(fit_parts)
@@ -158,30 +170,43 @@ class ReleaseLoader:
         for blob in manifest.blobs.values():
             if await self.read_blob(blob.blob_digest) is None:
                 return None
-        weights = self._storage.open_release(self.store, manifest.blobs)
+        weights = (await self._open_storage(manifest.model_id)).open_release(self.store, manifest.blobs)
         weights.on_damage = on_damage
         await self.worker.run_function(weights.preload_experts)
         return await self.worker.run_function(self._create_bundle, manifest, weights)
 
     async def predict_with_manifest(self, manifest: Manifest, notes: Notes) -> Predictions:
-        weights = await self.worker.run_function(self._storage.open_release, self.store, manifest.blobs)
+        weights = (await self._open_storage(manifest.model_id)).open_release(self.store, manifest.blobs)
         bundle = await self.worker.run_function(self._create_bundle, manifest, weights)
         predictions = await self.predict_with_bundle(bundle, notes)
         await self.worker.run_function(weights.evict_experts)
         return predictions
 
     async def predict_with_bundle(self, bundle: Bundle, notes: Notes) -> Predictions:
+        """The result has the current model's labels, whichever model `bundle` has."""
+        current = self._context.genesis.model
+        spec = bundle.spec or current
+
         def predict_notes() -> Predictions:
+            texts = select_columns(notes.texts, current, spec)
             with redact_trainer_errors():
                 parts = [
-                    bundle.predict_notes(notes.texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
-                    for start in range(0, len(notes.texts), _EVALUATION_BATCH_LENGTH)
+                    bundle.predict_notes(texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
+                    for start in range(0, len(texts), _EVALUATION_BATCH_LENGTH)
                 ]
-            return concatenate_predictions(parts, len(self._storage.definition.spec.labels))
+            return convert_predictions(concatenate_predictions(parts, len(spec.labels)), current, spec)
 
         return await self.worker.run_function(predict_notes)
 
+    def filter_comparable(self, bundle: Bundle | None) -> Bundle | None:
+        """Return `bundle` if it reads the current notes as they are, so that each round can score it."""
+        current = self._context.genesis.model
+        spec = (bundle and bundle.spec) or current
+        return (
+            bundle if (spec.labels, spec.get_columns()) == (current.labels, current.get_columns()) else None
+        )
+
     def _create_bundle(self, manifest: Manifest, weights: ReleaseWeights) -> Bundle:
-        return self._storage.create_bundle(
+        return self._storage.open_model(manifest.model_id).create_bundle(
             self._context.name, weights.open_versions(), manifest.load_personal()
         )

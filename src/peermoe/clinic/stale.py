@@ -18,7 +18,6 @@ logger = logging.getLogger(__name__)
 class StaleBundles:
     def __init__(self, node: ClinicNode) -> None:
         self._node = node
-        self._storage = node.storage
         self._loop = asyncio.get_running_loop()
         self._worker = node.context.environment.create_worker("stale-bundles")
         self._loads: dict[Channel | None, asyncio.Task[Bundle | None]] = {}
@@ -40,7 +39,7 @@ class StaleBundles:
 
     async def _wait_for_bundle(self, channel: Channel | None) -> Bundle | None:
         if channel not in self._loads:
-            tasks = self._node.context.tasks
+            tasks = self._node.tasks
             self._loads[channel] = tasks.start_task(self._worker.run_function(self._open_bundle, channel))
             tasks.start_task(self._release_bundle(channel))
         return await asyncio.shield(self._loads[channel])
@@ -52,15 +51,14 @@ class StaleBundles:
             del self._loads[channel]
 
     def _open_bundle(self, channel: Channel | None) -> Bundle | None:
-        context = self._node.context
         try:
-            versions, personal, promotion = open_stored_model(
-                self._node.config, context.genesis, self._storage, channel, 0.0
+            storage, versions, personal, promotion = open_stored_model(
+                self._node.config, self._node.storage, channel, 0.0
             )
             if FROZEN in versions and not promotion:
                 tensors = {**versions[FROZEN].tensors, **versions[SHARED].tensors}
                 versions[SHARED] = versions[SHARED]._replace(tensors=tensors)
-            bundle = self._storage.create_bundle(context.name, versions, personal)
+            bundle = storage.create_bundle(self._node.context.name, versions, personal)
         except (InputError, RefusalError) as error:
             logger.warning("a request with allow_stale has no stored model: %s", error)
             return None

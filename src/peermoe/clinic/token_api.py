@@ -8,8 +8,8 @@ from pathlib import Path
 
 from aiohttp import web
 
-from peermoe.clinic.context import ClinicContext
-from peermoe.config import ClinicConfig
+from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.clinic.node import ClinicNode
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.confirmed_tokens import ConfirmedTokenStore
@@ -39,13 +39,18 @@ class ClinicTokenStore(TokenStore):
 class TokenRevocations:
     """Copies the file's tokens and revocations to the ledger, and the ledger's revocations to the file."""
 
-    def __init__(self, context: ClinicContext, config: ClinicConfig) -> None:
+    def __init__(self, node: ClinicNode) -> None:
+        config = node.config
         self.store = ClinicTokenStore(config.api.token_file, self._require_ledger_set)
         self._file = ConfirmedTokenStore(config.api.token_file, config.state_directory)
-        self._link = context.link
-        self._run_function = context.environment.create_worker("tokens").run_function
+        self._node = node
+        self._run_function = node.context.environment.create_worker("tokens").run_function
         self._lock = asyncio.Lock()
-        context.tasks.start_service(self._keep_synchronised())
+        node.tasks.start_service(self._keep_synchronised())
+
+    @property
+    def _link(self) -> CoordinatorLink:
+        return self._node.context.link
 
     def list_routes(self) -> list[web.RouteDef]:
         return [web.post("/v1/tokens/imports", self._import_revocations)]

@@ -91,7 +91,7 @@ def apply_local_declarations(columns: Sequence[Column], declarations: Sequence[s
             local.type == result[index].type or (result[index].is_migrated and local.type != "code")
         ):
             raise InputError(
-                f"the column {text!r} is not among this network's, which were fixed at its creation: "
+                f"the column {text!r} is not among this network's: "
                 f"{', '.join(column.format_declaration() for column in columns)}"
             )
         if local.unit:

@@ -16,6 +16,7 @@ from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.release_api import ReleaseApi
+from peermoe.coordinator.replacement_api import ReplacementApi
 from peermoe.coordinator.service import UNCONFIRMED_EPOCH, CoordinatorService
 from peermoe.coordinator.token_api import LedgerTokenStore
 from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
@@ -86,6 +87,7 @@ class CoordinatorApi:
                 web.post("/v1/domains", self._assign_domain),
                 web.post("/v1/revocations", self._revoke_node),
                 *ReleaseApi(service).list_routes(),
+                *ReplacementApi(service).list_routes(),
                 *self.tokens.list_routes(),
                 *self.dashboard.list_routes(),
             ]

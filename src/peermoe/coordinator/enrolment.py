@@ -101,7 +101,7 @@ class EnrolmentListener:
         assert config.enrolment
         self._config = config.enrolment
         self._credentials = config.credentials
-        self._genesis = service.genesis
+        self._get_current_genesis = service.get_current_genesis
         self._round_interval_s = config.rounds.interval_s
         self._round_deadline_s = compute_deadline(service.genesis, config.rounds, slowest_uplink_mbps=10.0)
         self._ledger = service.ledger
@@ -291,7 +291,7 @@ class EnrolmentListener:
             )
             raise RefusalError("protocol_mismatch", message)
         description = messages.NetworkDescription(
-            genesis=self._genesis,
+            genesis=self._get_current_genesis(),
             coordinator_addresses=self._config.coordinator_addresses,
             enrolment_addresses=self._config.enrolment_addresses,
             round_interval_s=self._round_interval_s,

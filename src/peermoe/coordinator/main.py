@@ -6,6 +6,7 @@ from pathlib import Path
 from peermoe.config import CoordinatorConfig, load_config
 from peermoe.coordinator.api import CoordinatorApi
 from peermoe.coordinator.enrolment import EnrolmentListener
+from peermoe.coordinator.promotion_policy import PromotionPolicy
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.enrolment.authority import verify_certificate
 from peermoe.ledger.records import load_genesis
@@ -34,5 +35,7 @@ def run_coordinator(config_path: Path) -> None:
         await api.server.start_serving(tasks)
         tasks.start_service(api.tokens.keep_file_imported())
         tasks.start_service(api.recorder.record_history())
+        if config.promotion:
+            tasks.start_service(PromotionPolicy(service, config.promotion).run_schedule())
 
     run_node(config, start_node)

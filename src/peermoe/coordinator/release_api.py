@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from peermoe.coordinator.attribution import read_attribution, send_operator_event
+from peermoe.coordinator.conversions import ConversionCalls
 from peermoe.coordinator.core import events
 from peermoe.coordinator.fleet_evaluation import compare_releases, evaluate_fleet
 from peermoe.coordinator.holder_probes import find_unreachable_holders
@@ -178,21 +179,30 @@ class ReleaseApi:
         body = await decode_body(request, _Rollback)
         if (body.round is None) == (body.release is None):
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
-        return await self._commit_rollback(
-            request, body.release if body.release is not None else body.round or 0
+        target, conversions = (
+            body.round or 0 if body.release is None else body.release,
+            ConversionCalls(self._service),
         )
+        try:
+            return await self._commit_rollback(request, target, conversions)
+        finally:
+            await conversions.cancel_tasks()
 
     async def _probe_holders(self, groups: frozenset[tuple[str, ...]]) -> frozenset[str]:
         view, sessions = self._service.get_core().view, self._service.get_connections()
         return await find_unreachable_holders(view, sessions, self._service.endpoint.detector, groups)
 
-    async def _commit_rollback(self, request: web.Request, target: int | str) -> web.Response:
+    async def _commit_rollback(
+        self, request: web.Request, target: int | str, conversions: ConversionCalls
+    ) -> web.Response:
         attempt_count = 0
         norm_histories = self._service.get_core().read_norm_histories(target)
         confirmed: set[str] = set()
 
         def send_request() -> list[events.Effect]:
-            event = events.RollbackRequested(target, 2 * POLL_S, norm_histories, frozenset(confirmed))
+            event = events.RollbackRequested(
+                target, 2 * POLL_S, norm_histories, frozenset(confirmed), conversions.results
+            )
             return send_operator_event(self._service, request, event)
 
         for _ in range(_MAX_ATTEMPTS):
@@ -202,6 +212,9 @@ class ReleaseApi:
                         confirmed.update(names - await self._probe_holders(groups))
                     effects = send_request()
             match effects:
+                case [events.RequestConversions() as effect]:
+                    conversions.handle_request(effect)
+                    attempt_count = 0
                 case [events.Recorded(records)]:
                     # A rollback to a release appends splits and moves between its versions.
                     answer = [

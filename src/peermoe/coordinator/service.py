@@ -177,6 +177,13 @@ class CoordinatorService:
             )
         return self._epoch[0]
 
+    def get_current_genesis(self) -> NetworkCreated:
+        """With the newest model that this coordinator knows of."""
+        try:
+            return self.ledger.get_known_state().genesis
+        except RefusalError:
+            return self.genesis
+
     def get_connections(self) -> dict[str, Connection]:
         return dict(self._epoch[1].connections) if self._epoch else {}
 
@@ -370,7 +377,8 @@ class CoordinatorService:
             await self._committed.wait_until(
                 lambda: self._taken_count - self._committed_count < unsent.max_count
             )
-            if view.state.genesis is not genesis and self.progress.sequence == view.state.sequence:
+            is_committed = self.progress.sequence == view.state.sequence and not self.commit_times
+            if view.state.genesis is not genesis and is_committed:
                 raise _ModelReplacedError
 
     async def _flush_output(

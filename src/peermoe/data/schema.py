@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import msgspec
 
 from peermoe.columns import Column, Note
-from peermoe.columns.declaration import apply_local_declarations
+from peermoe.columns.declaration import apply_local_declarations, parse_declaration
 from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import BoundFormat, get_declarations
@@ -48,7 +48,7 @@ def bind_columns(note_format: NoteFormat, columns: Sequence[Column | str]) -> Bo
         if not local or not set(map(normalise_name, local[1:])) <= set(map(normalise_name, names[1:])):
             raise InputError(
                 f"the text columns are {list(local)}, but this network's are {names}; "
-                "omit --text-column and text_columns to use the network's, which were fixed at its creation"
+                "omit --text-column and text_columns to use the network's"
             )
         names[0] = local[0]
     fields: dict[str, Any] = msgspec.structs.asdict(note_format) | {
@@ -56,6 +56,20 @@ def bind_columns(note_format: NoteFormat, columns: Sequence[Column | str]) -> Bo
         "declarations": apply_local_declarations(declarations, note_format.columns),
     }
     return BoundFormat(**fields)
+
+
+def remove_other_columns(note_format: NoteFormat, columns: Sequence[str]) -> NoteFormat:
+    """A clinic's settings may name columns that the model of an earlier release lacks."""
+    names, (first, *others) = set(map(normalise_name, columns)), note_format.text_columns
+    return msgspec.structs.replace(
+        note_format,
+        text_columns=(first, *(name for name in others if not names or normalise_name(name) in names)),
+        columns=tuple(
+            text
+            for text in note_format.columns
+            if not names or normalise_name(parse_declaration(text).name) in names
+        ),
+    )
 
 
 def expand_explicit_columns(text_columns: Sequence[str], columns: Sequence[str]) -> tuple[str, ...]:

@@ -14,7 +14,7 @@ from peermoe.text_files import read_text
 _COMMENTS: Final = {
     "format_version": "Relative paths start at this file's directory. Changes need a restart.",
     "state_directory": "Weights, replicas and the ledger copy. Peers can rebuild all but releases/.",
-    "genesis_file": "The network's model, labels and encoding. Identical on every node; do not edit it.",
+    "genesis_file": "The network's name, encoding and first model. Identical on every node; do not edit it.",
     "fault_injection": "Lets the local API crash or cut off this node. For disposable clusters only.",
     "coordinator_addresses": "The coordinator, then its standbys.",
     "enrolment_addresses": "Where this node renews its certificates.",
@@ -23,6 +23,7 @@ _COMMENTS: Final = {
     "source_host": "The local IP address of outgoing connections.",
     "data_directory": "The CSV, TSV and Excel exports, read as they change. test.csv is only scored.",
     "train": "With false, the node holds replicas and answers predictions, but does not train.",
+    "other_model_factories": "Further factories, for the next model or a release of an earlier one.",
     "model_factory": "The local code of a custom model: package.module:function or file.py:function.",
     "vocabulary": 'A file of words to keep besides the network\'s. With "none", names reach the model.',
     "encoder_directory": "A local copy of the model's encoder, which then needs no model hub.",

@@ -24,7 +24,9 @@ from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate, NetworkDescription
 from peermoe.enrolment.restoration import check_initial_model
 from peermoe.enrolment.storage_address import check_storage_peer
+from peermoe.enrolment.stored_model import store_current_genesis
 from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.models import get_founding_record
 from peermoe.ledger.witness import create_founding_witness, mark_key_change
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import PACKAGED_MODELS, load_clinic_model
@@ -96,7 +98,7 @@ def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> Non
     check_storage_peer(config)
     if site.labels is not None and tuple(site.labels) != spec.labels:
         raise InputError(f"the labels are {list(site.labels)}, but this network's are {list(spec.labels)}")
-    if site.model in PACKAGED_MODELS and site.model != spec.name:
+    if site.model and site.model != spec.name and not {site.model, spec.name}.isdisjoint(PACKAGED_MODELS):
         raise InputError(f"the model is {site.model!r}, but this network's is {spec.name!r}")
     load_clinic_model(spec, config)
     note_format = bind_columns(config.notes, spec.get_columns())
@@ -212,7 +214,9 @@ def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
     _enrol_keys(client, token, invitation, config, witness)
     if not was_enrolled:
         replace_file(config.credentials.ca_file, ca_certificate, 0o644)
-        write_genesis(config.genesis_file, network.genesis)
+        write_genesis(config.genesis_file, get_founding_record(network.genesis))
+        if network.genesis.earlier_models:
+            store_current_genesis(config, network.genesis)
         write_api_token(config.api.token_file)
         write_config(
             config_file, msgspec.structs.replace(config, witness=witness if invitation.witness else None)

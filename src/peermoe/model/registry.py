@@ -1,8 +1,10 @@
 """Resolves a model name or a local factory to its spec, its `Model` and its aggregator."""
 
+import contextlib
 import functools
 import importlib
 import importlib.machinery
+import re
 import sys
 import types
 from collections.abc import Mapping, Sequence
@@ -16,13 +18,16 @@ from peermoe.columns.migration import resolve_column
 from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.model import builtin, neural, synthetic, transformer
+from peermoe.model.builtin import spec as builtin_spec
 from peermoe.model.filtering import FilteredModel
 from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
+from peermoe.model.neural import spec as neural_spec
 from peermoe.model.probe import measure_fingerprint
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
 from peermoe.model.storage_model import StorageModel
+from peermoe.model.transformer import options as transformer_options
 from peermoe.text import Vocabulary, read_vocabulary
 from peermoe.text.vocabulary import WORD_PATTERN, find_word_kind, fold_word
 
@@ -39,6 +44,33 @@ _FIRST_RELEASE_COLUMNS: Final = (
     "bloodpressure",
     "painscore",
 )
+
+
+# The options that change neither a tensor's shape nor the meaning of a weight.
+_TRAINING_OPTION_PATTERN: Final = re.compile(
+    r"\w+_(precision|note_count|rate|fraction)|sample_size|personalise\w*|bfloat16|train_dense|reveal_\w+"
+)
+
+
+def set_training_options(spec: ModelSpec, values: Mapping[str, object]) -> ModelSpec:
+    """Raises InputError for an invalid value, and for any option that is no training setting."""
+    options_types: dict[str, type[msgspec.Struct]] = {
+        BUILTIN_MODEL: builtin_spec.Options,
+        neural.MODEL_NAME: neural_spec.Options,
+        transformer.MODEL_NAME: transformer_options.Options,
+    }
+    if (options_type := options_types.get(spec.name)) is None:
+        raise InputError(f"model {spec.name!r} has no training settings; use `peermoe model replace`")
+    names = list(filter(_TRAINING_OPTION_PATTERN.fullmatch, options_type.__struct_fields__))
+    if unknown := sorted(values.keys() - names):
+        raise InputError(
+            f"{unknown[0]!r} is no training setting of model {spec.name!r}; expected one of "
+            f"{', '.join(names)}. `peermoe model replace --model-option` changes the other options"
+        )
+    parsed = builtin_spec.parse_options(values, options_type)
+    return msgspec.structs.replace(
+        spec, options=spec.options | {name: getattr(parsed, name) for name in values}
+    )
 
 
 def create_spec(
@@ -124,8 +156,12 @@ def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
         # A network that starts from this clinic's export must tell the clinic's setting from the network's.
         spec = msgspec.structs.replace(spec, vocabulary=msgspec.structs.replace(vocabulary, network=network))
     spec = spec.apply_local_units(config.notes.columns)
-    cache_directory = config.state_directory / "embeddings"
-    return load_model(spec, config.model_factory, None, config.encoder_directory, cache_directory)
+    if spec.name in PACKAGED_MODELS:
+        return load_model(spec, None, None, config.encoder_directory, config.state_directory / "embeddings")
+    for factory in config.other_model_factories:
+        with contextlib.suppress(InputError):
+            return load_model(spec, factory)
+    return load_model(spec, config.model_factory)
 
 
 def add_column_names(spec: ModelSpec, names: Sequence[str]) -> ModelSpec:

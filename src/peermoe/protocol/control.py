@@ -369,7 +369,7 @@ class CheckModel(_Message, frozen=True):
 
 
 class ConvertVersions(_Message, frozen=True):
-    """A call, answered with a `list[Conversion]` once the clinic holds the weights for `model`."""
+    """A call, answered with `Conversions` once the clinic holds the weights for `model`."""
 
     model: ModelDescription
     heads: list["Head"]
@@ -381,6 +381,10 @@ class Conversion(msgspec.Struct, frozen=True, array_like=True):
     lineage: int
     # Its `version` is that of the converted head.
     blob: ReleaseBlob
+
+
+class Conversions(msgspec.Struct, frozen=True, array_like=True):
+    items: list[Conversion]
 
 
 class Welcome(_Message, frozen=True):

@@ -24,6 +24,7 @@ class TaskOwner:
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._children: list[TaskOwner] = []
         self.stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -38,6 +39,13 @@ class TaskOwner:
         self._tasks.add(task)
         task.add_done_callback(self._stop_on_failure)
 
+    def create_child(self) -> "TaskOwner":
+        """Its tasks can be cancelled separately. They end with this owner's, and a failure stops both."""
+        child = TaskOwner()
+        child.stopped = self.stopped
+        self._children.append(child)
+        return child
+
     def stop_node(self, error: BaseException | None = None) -> None:
         if self.stopped.done():
             return
@@ -47,10 +55,13 @@ class TaskOwner:
             self.stopped.set_result(None)
 
     async def cancel_tasks(self) -> None:
-        while tasks := list(self._tasks):
+        while tasks := self._list_tasks():
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
+
+    def _list_tasks(self) -> list[asyncio.Task[Any]]:
+        return [*self._tasks, *(task for child in self._children for task in child._list_tasks())]
 
     def _log_failure(self, task: asyncio.Task[Any]) -> None:
         self._tasks.remove(task)

@@ -17,9 +17,16 @@ from peermoe.data.schema import (
     check_columns,
     expand_explicit_columns,
     join_records,
+    remove_other_columns,
 )
 from peermoe.errors import InputError, RefusalError
-from peermoe.http_api.content import create_json_response, decode_json, extend_body, streamed_sizes
+from peermoe.http_api.content import (
+    create_json_response,
+    decode_json,
+    decode_query,
+    extend_body,
+    streamed_sizes,
+)
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import format_expert
@@ -66,6 +73,10 @@ class _PredictBody(_PredictFields):
 class _LazyPredictBody(_PredictFields):
     # Decoded one at a time: as dictionaries, records take 30 times their bytes.
     records: Annotated[list[msgspec.Raw], msgspec.Meta(max_length=_MAX_TEXTS)] | None = None
+
+
+class _SchemaQuery(msgspec.Struct):
+    channel: Channel | None = None
 
 
 def _decode_records(records: Sequence[msgspec.Raw]) -> Iterator[JsonRecord]:
@@ -149,9 +160,12 @@ class PredictionApi:
         self.predictor = predictor
         # Returns another process's answer to a body for which this one lacks a part of the model.
         self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
+        # Returns the model that would answer in a channel.
+        self.get_spec: Callable[[Channel | None], ModelSpec] = lambda _: spec
         self._select_stale = select_stale
         self._spec = spec
-        self._note_format = bind_columns(note_format or NoteFormat(), spec.get_columns())
+        self._note_format = note_format or NoteFormat()
+        self._bound_formats = {spec.get_columns(): bind_columns(self._note_format, spec.get_columns())}
         self._select_latest = select_latest
         self._select_approved = select_approved
         self._large_request_lock = asyncio.Lock()
@@ -184,9 +198,11 @@ class PredictionApi:
             message = f"the body has over {_MAX_ELEMENT_COUNT} elements; expected at most {_MAX_TEXTS} notes"
             raise RefusalError("bad_request", message)
         body = decode_json(content, _LazyPredictBody)
-        texts = await self._collect_texts(body)
+        if (body.records is None) == (body.texts is None):
+            raise RefusalError("bad_request", "the body must have either `texts` or `records`")
         try:
             bundle, is_stale = await self._select_bundle(body)
+            texts = await self._collect_texts(body, bundle.spec or self._spec)
             return await self.predictor.predict_texts(texts, bundle, is_stale if body.allow_stale else None)
         except RefusalError as error:
             if not (self.delegate_request and error.code == "catching_up"):
@@ -211,19 +227,17 @@ class PredictionApi:
             raise RefusalError("catching_up", message)
         return approved, False
 
-    async def _collect_texts(self, body: _LazyPredictBody) -> Sequence[Note]:
-        if body.records is None and body.texts is not None:
-            return body.texts
-        if body.records is None or body.texts is not None:
-            raise RefusalError("bad_request", "the body must have either `texts` or `records`")
+    async def _collect_texts(self, body: _LazyPredictBody, spec: ModelSpec) -> Sequence[Note]:
+        if body.records is None:
+            return body.texts or ()
         texts: list[Note] = []
-        note_format, columns, byte_count = self._note_format, self._spec.columns or (), 0
+        note_format, columns, byte_count = self._get_note_format(spec), spec.columns or (), 0
         try:
             if body.text_columns:
                 check_columns(body.text_columns)
                 text_columns = expand_explicit_columns(body.text_columns, columns)
                 note_format = bind_columns(
-                    msgspec.structs.replace(note_format, text_columns=text_columns), self._spec.get_columns()
+                    msgspec.structs.replace(note_format, text_columns=text_columns), spec.get_columns()
                 )
             notes = join_records(_decode_records(body.records), note_format)
             for record, note in zip(body.records, notes, strict=True):
@@ -235,9 +249,19 @@ class PredictionApi:
             raise RefusalError("bad_request", str(error)) from None
         return texts
 
+    def _get_note_format(self, spec: ModelSpec) -> NoteFormat:
+        if (columns := spec.get_columns()) not in self._bound_formats:
+            note_format = remove_other_columns(self._note_format, spec.columns or ())
+            self._bound_formats[columns] = bind_columns(note_format, columns)
+        return self._bound_formats[columns]
+
     @Operation(
-        "The labels and the columns", (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR), is_thread_safe=True
+        "The labels and the columns",
+        (Scope.PREDICT, Scope.CONTRIBUTE, Scope.MONITOR),
+        query=_SchemaQuery,
+        is_thread_safe=True,
     )
-    async def _get_schema(self, _: web.Request) -> web.Response:
-        schema = {"labels": self._spec.labels, "columns": self._spec.columns or ()}
-        return create_json_response(msgspec.structs.asdict(self._note_format) | schema)
+    async def _get_schema(self, request: web.Request) -> web.Response:
+        spec = self.get_spec(decode_query(request, _SchemaQuery).channel)
+        schema = {"labels": spec.labels, "columns": spec.columns or ()}
+        return create_json_response(msgspec.structs.asdict(self._get_note_format(spec)) | schema)

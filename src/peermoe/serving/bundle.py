@@ -26,6 +26,10 @@ class Bundle(NamedTuple):
     initial_experts: Collection[int]
     # None in the channel `latest`.
     promotion: Promotion | None = None
+    # Set at a clinic, whose channels can have different models.
+    spec: ModelSpec | None = None
+    # Whether its weights never leave the memory, so that a small request may run on the event loop.
+    is_inline: bool = False
 
     @property
     def channel(self) -> Channel:

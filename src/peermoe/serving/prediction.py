@@ -43,11 +43,10 @@ def redact_trainer_errors() -> Iterator[None]:
 
 
 class Predictor:
-    def __init__(self, labels: Sequence[str], environment: Environment, is_inline: bool = False) -> None:
-        """With `is_inline`, small requests run on the event loop, so the model must never wait."""
+    def __init__(self, labels: Sequence[str], environment: Environment) -> None:
+        """`labels` are those of a bundle without a `spec`."""
         self.note_count = 0
         self._labels = labels
-        self._is_inline = is_inline
         self._workers = [
             environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT),
             *(
@@ -63,7 +62,7 @@ class Predictor:
         parts = [b'{"predictions":[']
         for batch, cost in _split_batches(texts):
             worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
-            is_inline = worker is self._workers[0] and self._is_inline
+            is_inline = worker is self._workers[0] and bundle.is_inline
             predict = partial(self._predict_batch, batch, bundle)
             rows = predict() if is_inline else await worker.run_function(predict)
             parts += [b",", rows] if len(parts) > 1 else [rows]
@@ -83,7 +82,7 @@ class Predictor:
             batch, predictions = bundle.predict_notes(texts)
             experts = map(int, set[int]().union(*batch.experts))
             references = {e: {"expert": e, "version": bundle.get_version(e)} for e in experts}
-            rows = predictions.format_rows(self._labels)
+            rows = predictions.format_rows(bundle.spec.labels if bundle.spec else self._labels)
             for row, route in zip(rows, batch.experts, strict=True):
                 row["experts"] = [references[expert] for expert in route]
             return msgspec.json.encode(rows)[1:-1]

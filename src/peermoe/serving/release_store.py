@@ -19,6 +19,7 @@ import safetensors.numpy
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError, RefusalError
+from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.ledger.promotions import Adoption
 from peermoe.model.personalisation import encode_personal_parts
 from peermoe.model.protocol import Tensors
@@ -49,6 +50,7 @@ class Manifest(msgspec.Struct, frozen=True):
     has_notes: bool = True
     # The release's, which does not enter the digest either. None if a clinic or coordinator ran 0.2.0.
     created_at: float | None = None
+    model_id: str = FOUNDING_MODEL_ID
 
     def matches_creation_time(self, created_at: float | None) -> bool:
         if created_at is None:
@@ -64,7 +66,7 @@ class Manifest(msgspec.Struct, frozen=True):
         )
 
     def compute_digest(self) -> str:
-        return compute_digest(compute_release_key(self.blobs).encode() + self.personal)
+        return compute_digest((compute_release_key(self.blobs) + self.model_id).encode() + self.personal)
 
     def load_personal(self) -> Tensors:
         return safetensors.numpy.load(self.personal)
@@ -74,8 +76,13 @@ class _AdoptionFile(msgspec.Struct):
     adoption: Adoption
 
 
-def create_manifest(blobs: dict[int, ReleaseBlob], personal: Tensors, has_notes: bool = True) -> Manifest:
-    return Manifest(blobs, encode_personal_parts(personal), has_notes)
+def create_manifest(
+    blobs: dict[int, ReleaseBlob],
+    personal: Tensors,
+    has_notes: bool = True,
+    model_id: str = FOUNDING_MODEL_ID,
+) -> Manifest:
+    return Manifest(blobs, encode_personal_parts(personal), has_notes, model_id=model_id)
 
 
 def compute_release_key(blobs: Mapping[int, ReleaseBlob]) -> str:

@@ -5,6 +5,7 @@ from typing import Final
 import msgspec
 
 from peermoe.data.exports import LinkInodes
+from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.serving.versions import StoredVersion
 from peermoe.storage.cache import CacheDirectory
 from peermoe.storage.cached_record import read_record
@@ -24,9 +25,12 @@ class StoredBundle(msgspec.Struct, frozen=True):
     # Of the export directory that had those notes, to distinguish an unmount from a deletion.
     directory_inode: int | None = None
     link_inodes: LinkInodes = {}
+    model_id: str = FOUNDING_MODEL_ID
 
 
-def read_stored_bundle(directory: CacheDirectory, network: str) -> StoredBundle | None:
-    """Return None if the file is missing, damaged or from another network."""
+def read_stored_bundle(
+    directory: CacheDirectory, network: str, model_id: str = FOUNDING_MODEL_ID
+) -> StoredBundle | None:
+    """Return None if the file is missing, damaged or from another network or model."""
     stored = read_record(directory, BUNDLE_FILE_NAME, StoredBundle)
-    return stored if stored and stored.network == network else None
+    return stored if stored and (stored.network, stored.model_id) == (network, model_id) else None
