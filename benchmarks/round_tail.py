@@ -4,12 +4,14 @@ python -m benchmarks.round_tail --clinics 100 pauses slow-holder
 """
 
 import argparse
+import dataclasses
 import logging
 import multiprocessing
 import random
 import statistics
 from functools import partial
 
+from peermoe.data.links import assign_links
 from tests.deterministic.hourly_network import FAULTS, HourlyNetwork, RoundTimes, open_network
 
 _MIN_PAUSE_S, _MAX_PAUSE_S, _PAUSED_SHARE = 5, 60, 0.05
@@ -32,7 +34,11 @@ def start_pauses(network: HourlyNetwork, seed: int) -> None:
 
 
 def measure_rounds(arguments: argparse.Namespace, scenario: str, seed: int) -> list[RoundTimes]:
-    with open_network(seed, arguments.clinics) as network:
+    links = [
+        dataclasses.replace(link, domain=f"domain-{index % 3}" if arguments.domains else None)
+        for index, link in enumerate(assign_links("reference", arguments.clinics, seed))
+    ]
+    with open_network(seed, arguments.clinics, arguments.experts, links=links) as network:
         if scenario in FAULTS:
             return [network.run_round(*FAULTS[scenario])]
         start_pauses(network, seed)
@@ -47,6 +53,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenarios", nargs="+", choices=["all", "pauses", *FAULTS])
     parser.add_argument("--clinics", type=int, default=100)
+    parser.add_argument("--experts", type=int, default=12)
+    parser.add_argument("--domains", action="store_true", help="declare three failure domains")
     parser.add_argument("--rounds", type=int, default=10, help="of each seed of the scenario 'pauses'")
     parser.add_argument("--seeds", type=int, default=3, help="each runs in a process of its own")
     arguments = parser.parse_args()

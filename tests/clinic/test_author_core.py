@@ -42,6 +42,17 @@ def test_assignment_without_candidates_keeps_the_contribution():
     assert submission.candidates == candidates
 
 
+@pytest.mark.parametrize("undecided_experts", [[], [EXPERT]])
+def test_advance_assignment_starts_the_upload_unless_the_expert_is_undecided(undecided_experts):
+    core, declaration = AuthorCore(), Declaration(EXPERT, 0, "a" * 64, "b" * 64, 10)
+    submission = Submission(declaration, declaration.get_pin("north"), Priority.UPLOAD, ROUND_NUMBER)
+    holders = {key: [Peer("east", "127.0.0.2:7402")] for key in (EXPERT, EXPERT + 1)}
+    core.step(Assignment(ROUND_NUMBER, holders, undecided_experts=undecided_experts), 0.0)
+    core.step(RoundStarted(ROUND_NUMBER, {EXPERT: (0, Priority.UPLOAD)}), 0.0)
+    assert (Upload(submission) in core.step(Submitted(submission), 0.0)) == (not undecided_experts)
+    assert submission.outcome is None
+
+
 def test_assignment_without_the_expert_refuses_the_contribution():
     _, submission, _ = submit_trained_contribution({})
     assert submission.outcome.code == "unassigned"

@@ -414,12 +414,27 @@ def test_expert_is_assigned_only_with_enough_authors(clinic_count, min_count):
     network.open_next_round()
     network.announce_experts(authors, names=authors[:-1])
     assignments = network.get_latest(control.Assignment)
-    assert [(item.holders, item.undecided_experts) for item in assignments.values()] == [({}, [0])] * (
-        min_count - 1
-    )
+    assert all(item.undecided_experts == [0] for item in assignments.values())
+    # The last author has only its advance assignment.
+    assert [name for name, item in assignments.items() if item.holders] == authors[-1:]
     network.announce_experts(authors, names=authors[-1:])
-    for assignment in map(network.get_latest(control.Assignment).get, authors):
-        assert assignment.keys.keys() == {peer.name for peer in assignment.holders[0]}
+    for author in authors:
+        received = [item for name, item in network.list_messages(control.Assignment) if name == author]
+        assert not received[-1].undecided_experts
+        assert {name for item in received for name in item.keys} == {
+            peer.name for peer in received[-1].holders[0]
+        }
+
+
+def test_unchanged_advance_assignment_is_not_repeated():
+    network = MaskedNetwork(8)
+    authors = network.names[:5]
+    network.announce_experts([], next_authors=authors)
+    network.open_next_round()
+    advance = network.get_latest(control.Assignment)
+    assert all(advance[name].holders[0] and not advance[name].undecided_experts for name in authors)
+    network.announce_experts(authors, names=authors)
+    assert network.get_latest(control.Assignment) == advance
 
 
 def test_two_authors_are_rejected_and_then_omitted(network):

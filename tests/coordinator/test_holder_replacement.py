@@ -17,6 +17,7 @@ def test_only_much_faster_peers_replace_the_first_holders(later_mbps, expected_p
     for prefix, mbps in (("first", 20), ("later", later_mbps)):
         for name in (f"{prefix}-{index}" for index in range(4)):
             fleet.members[name] = Member(name, Peer(name, f"{name}:1"), mbps, mbps, is_live=True)
+            fleet.inbound_names.add(name)
             placement.add_peer(name)
             placement.join_group(name, SHARED)
         assert all(name.startswith("first") for name in placement.list_first_holders(SHARED))

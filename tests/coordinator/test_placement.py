@@ -138,9 +138,7 @@ def test_a_large_fleet_converges_to_one_group_a_peer_and_none_on_a_witness():
     holders = run_rounds(5)
     assert witness not in holders
     assert len(set(holders)) >= 0.95 * len(holders)
-    assert list(placement.take_new_holders())
     assert run_rounds(3) == holders
-    assert not list(placement.take_new_holders())
 
 
 def test_a_peer_stays_a_candidate_when_it_reports_a_witness():

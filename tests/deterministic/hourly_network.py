@@ -254,6 +254,14 @@ def _pause_third(network):
     return network.pause_clinics(random.Random(0).sample(names, len(network.clinics) // 3))
 
 
+def _kill_domain(network):
+    """The third domain has no coordinator. Without domains, this kills nothing."""
+    names = [name for name, node in network.clinics.items() if node.config.domain == "domain-2"]
+    for name in names:
+        network.clinics[name].stop_process()
+    return names
+
+
 # name -> the arguments of `run_round`
 FAULTS = {
     "none": (lambda _: (), 0.0),
@@ -264,6 +272,7 @@ FAULTS = {
     "root-killed": (_kill_root, None),
     "clinic-cut-off": (_partition_clinic, 0.3),
     "third-paused": (_pause_third, 0.5),
+    "domain-killed": (_kill_domain, 0.55),
     "slow-holder": (lambda network: network.throttle_node(network.list_roots()[0], 20), 0.0),
     "slow-relay": (_throttle_relay, 0.65),
     "slow-trainer": (

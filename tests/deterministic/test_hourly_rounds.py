@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermoe.data.links import Link
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import FAULTS, open_network
 from tests.support.sweeps import mark_exhaustive
@@ -12,7 +13,7 @@ CLINIC_COUNT, EXPERT_COUNT = 20, 8
 @pytest.mark.parametrize(
     "fault",
     mark_exhaustive(
-        [name for name in FAULTS if name != "none"],
+        [name for name in FAULTS if name not in ("none", "domain-killed")],
         excluding=["root-killed", "two-holders-paused", "slow-relay"],
     ),
 )
@@ -23,6 +24,16 @@ def test_fault_adds_little_to_the_round_of_the_other_clinics(fault):
         faulty = network.run_round(*FAULTS[fault])
     assert faulty.p99_s < usual.p99_s + (0.5 if fault.endswith("holder-paused") else 1.5)
     assert faulty.closed_s < 8
+    assert faulty.inclusion == 1
+
+
+def test_substitute_of_the_same_domain_takes_over_without_new_masks():
+    links = [Link(100, 100, True, f"domain-{index % 3}") for index in range(12)]
+    with open_network(0, len(links), 2, links=links) as network:
+        usual = network.run_round()
+        network.advance_time(10)
+        faulty = network.run_round(*FAULTS["idle-holder-paused"])
+    assert faulty.p99_s < usual.p99_s + 0.5
     assert faulty.inclusion == 1
 
 

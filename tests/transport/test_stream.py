@@ -70,7 +70,7 @@ async def test_write_after_an_idle_period_restarts_bbr_and_keeps_the_window(tmp_
             pytest.skip("the kernel does not offer BBR")
         window, bandwidth = read_state()
         assert bandwidth > 0
-        stream._written_at -= 1
+        stream._written_at = stream._restarted_at = stream._written_at - 10
         # The empty write sends nothing, so no acknowledgement adds a new sample.
         stream.write_data(b"")
         assert read_state() == (window, 0)

@@ -67,6 +67,8 @@ class Store(_Request, frozen=True):
     candidates: Annotated[list[Peer], msgspec.Meta(max_length=8)]
     forward_count: Annotated[int, msgspec.Meta(ge=0, le=2)]
     priority: PriorityValue
+    # Of a masked contribution, by candidate. A substitute with the same share is preferred.
+    share_indices: dict[str, ShareIndex] = {}
 
 
 class Stored(msgspec.Struct, frozen=True, array_like=True):

@@ -9,9 +9,11 @@ from peermoe.blobs.exchange import BlobExchange, Offer
 from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES
 from peermoe.blobs.store import Pin
+from peermoe.data.links import spread_domains
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import is_masked
 from peermoe.masking.shares import Seeds
+from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Peer
 
@@ -19,13 +21,19 @@ logger = logging.getLogger(__name__)
 
 
 async def place_blobs(
-    exchange: BlobExchange, offers: Mapping[Pin, Offer], candidates: Sequence[Peer], holder_count: int
+    exchange: BlobExchange,
+    offers: Mapping[Pin, Offer],
+    candidates: Sequence[Peer],
+    holder_count: int,
+    key_holders: Sequence[str] = (),
 ) -> list[str]:
     """Return the names of the peers that now hold all of `offers`: `holder_count`, unless too many failed.
 
     The candidate after a stalled one resumes from whatever that one streamed to it.
     """
     holders: list[str] = []
+    share_indices = {name: index % SHARE_COUNT for index, name in enumerate(key_holders)}
+    shares = {name: str(index) for name, index in share_indices.items()}
     # With a third share, a batch opens although one holder is paused.
     has_third_copy = holder_count > 1 and all(
         pin.clinic and (offer.transfer.size <= MAX_SMALL_CONTRIBUTION_BYTES or is_masked(offer.transfer.data))
@@ -37,10 +45,14 @@ async def place_blobs(
         if peer.name in holders:
             continue
         remaining = [other for other in candidates[index + 1 :] if other.name not in holders]
+        # The copies go to the other shares, whichever candidate is first.
+        remaining = spread_domains([peer, *remaining], lambda other: shares.get(other.name))[1:]
         forward_count = 1 + has_third_copy if holder_count - len(holders) > 1 else 0
         try:
             connection = await exchange.endpoint.connect_peer(peer)
-            stored = await request_store(exchange, connection, offers, remaining, forward_count)
+            stored = await request_store(
+                exchange, connection, offers, remaining, forward_count, share_indices
+            )
         except (ConnectionError, RefusalError) as error:
             logger.info("%s did not store a blob: %s", peer.name, error)
         else:
@@ -54,6 +66,7 @@ async def request_store(
     offers: Mapping[Pin, Offer],
     candidates: Sequence[Peer] = (),
     forward_count: int = 0,
+    share_indices: dict[str, int] | None = None,
     seeds: Seeds | None = None,
 ) -> list[str]:
     blobs, pushes = [], []
@@ -70,7 +83,9 @@ async def request_store(
             blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key, seeds or {}))
         priority = min(offer.priority for offer in offers.values())
         response = connection.start_call(
-            Store(blobs, list(candidates) if forward_count else [], forward_count, priority)
+            Store(
+                blobs, list(candidates) if forward_count else [], forward_count, priority, share_indices or {}
+            )
         )
         for offer, push_id in pushes:
             connection.push_data(push_id, offer.start_flow(connection, 0))

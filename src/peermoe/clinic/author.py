@@ -254,7 +254,14 @@ class Author:
         if previous and previous.cancel():
             await asyncio.wait([previous])
         offer.priority = submission.priority
-        holders = await place_blobs(self._context.exchange, {submission.pin: offer}, submission.candidates, 2)
+        masking = submission.declaration.masking
+        holders = await place_blobs(
+            self._context.exchange,
+            {submission.pin: offer},
+            submission.candidates,
+            2,
+            masking.key_holders if masking else (),
+        )
         if len(holders) >= 2:
             reach_crash_point("author.after_upload")
         self.handle_event(core.Uploaded(submission, len(holders), holders))

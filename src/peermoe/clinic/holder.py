@@ -26,6 +26,7 @@ from peermoe.protocol.control import Held, Lost, Replicate, SendShare
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import discard_futures, wait_for_first_result
 from peermoe.transport.connection import Connection
+from peermoe.transport.endpoint import Peer
 
 logger = logging.getLogger(__name__)
 
@@ -155,13 +156,19 @@ class Holder:
 
     async def _store_and_forward(self, offers: dict[Pin, Offer], request: Store) -> Stored | RefusalError:
         context, count = self._context, request.forward_count
-        # Each copy has a candidate of its own, and all share the substitutes.
+
+        def rank_substitutes(peer: Peer) -> list[Peer]:
+            get_index = request.share_indices.get
+            return sorted(
+                request.candidates[count:], key=lambda item: get_index(item.name) != get_index(peer.name)
+            )
+
         forwards = [
             context.tasks.start_task(
                 place_blobs(
                     context.exchange,
                     {pin: Offer(offer.transfer, offer.priority) for pin, offer in offers.items()},
-                    [peer, *request.candidates[count:]],
+                    [peer, *rank_substitutes(peer)],
                     1,
                 )
             )

@@ -532,7 +532,10 @@ class RoundOpen(_Message, frozen=True):
 
 
 class Assignment(_Message, frozen=True):
-    """Ranked holders of each expert to train. One that is already saved or has too few authors is absent."""
+    """Ranked holders of each expert to train. One that is already saved or has too few authors is absent.
+
+    Before its round, it has the experts that the clinic expects to select, also the undecided ones.
+    """
 
     round: int
     holders: dict[int, list[Peer]]

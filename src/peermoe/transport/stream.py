@@ -28,6 +28,8 @@ _TCP_NOTSENT_LOWAT = 25
 _MAX_READS_PER_WAKEUP = 64
 # A connection without a write for this long has no data in flight on an ordinary path.
 _IDLE_S = 4 * TICK_S
+# A shorter write restarts BBR only before its model expires.
+_MIN_PACED_BYTES, _MAX_MODEL_AGE_S = 4096, 5.0
 
 
 class TlsStream:
@@ -62,7 +64,7 @@ class TlsStream:
         self._poller.register(self._descriptor, select.POLLIN)
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
-        self._written_at = self._loop.time()
+        self._written_at = self._restarted_at = self._loop.time()
         self._meter = meter
         self._socket_meter = meter.track_socket(self._socket) if meter else None
 
@@ -144,9 +146,15 @@ class TlsStream:
             return
         if self._socket_meter:
             self._socket_meter.record_write(len(data))
-        previous_write_at, self._written_at = self._written_at, self._loop.time()
-        if self._uses_bbr and self._written_at - previous_write_at > _IDLE_S and not self._unsent:
+        now = self._loop.time()
+        if (
+            self._uses_bbr
+            and now - self._written_at > _IDLE_S
+            and not self._unsent
+            and (len(data) > _MIN_PACED_BYTES or now - self._restarted_at > _MAX_MODEL_AGE_S)
+        ):
             self._restart_bbr()
+        self._written_at = now
         self._unsent.append(memoryview(data))
         self.unsent_bytes += len(data)
         if len(self._unsent) == 1 and not self._send_queued():
@@ -173,6 +181,7 @@ class TlsStream:
         After short transfers it paces far below the link's rate, and once its least round trip is 10 s old,
         it limits the next transfer to four segments for 200 ms. Linux always permits `reno`.
         """
+        self._restarted_at = self._loop.time()
         with contextlib.suppress(OSError):
             for name in (b"reno", b"bbr"):
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)

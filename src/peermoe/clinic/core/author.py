@@ -206,6 +206,8 @@ class AuthorCore:
         self.untrained_experts: set[int] = set()
         self._round_number = 0
         self._assignment: Assignment | None = None
+        # That of a round which has not started here.
+        self._advance_assignment: Assignment | None = None
         # holder -> the key to which its share is encrypted
         self._keys: dict[str, bytes] = {}
         self._domains: dict[str, str] = {}
@@ -272,6 +274,8 @@ class AuthorCore:
                         self._redirect_upload(submission, event.holders.get(submission.pin.expert, ()))
                     self._apply_assignment(submission)
                 self._withdraw_unsubmitted()
+            case Assignment() if event.round > self._round_number:
+                self._advance_assignment = event
             case Receipt():
                 for submission in [item for item in self.submissions if item.pin == event.pin]:
                     if event.base_digest in (None, submission.declaration.base_digest):
@@ -282,6 +286,7 @@ class AuthorCore:
                 ]:
                     self._handle_answer(submission, event)
             case Welcome():
+                self._advance_assignment = None
                 self._answer_delay_s = max(POLL_S, event.max_answer_delay_s)
                 submitted = (item.pin.expert for item in self._list_round_submissions())
                 self._resumed_experts = self._round_saves.union(submitted)
@@ -299,6 +304,12 @@ class AuthorCore:
         """Earlier rounds' uploads go on behind this round's, and enter whichever merge comes next."""
         self._round_number, self._assignment, self._round_saves = event.round_number, None, set()
         self._resumed_experts = set()
+        if (advance := self._advance_assignment) and advance.round == event.round_number:
+            # Another assignment follows only if this one does not hold for all selected experts.
+            decided = (advance.holders.keys() & event.uploads.keys()).difference(advance.undecided_experts)
+            holders = {expert: advance.holders[expert] for expert in sorted(decided)}
+            undecided = sorted(event.uploads.keys() - decided)
+            self._assignment = Assignment(advance.round, holders, undecided_experts=undecided)
         self.untrained_experts = {
             expert for expert, (base, _) in event.uploads.items() if self._saved_bases.get(expert) != base
         }
@@ -477,24 +488,25 @@ class AuthorCore:
         submission.replaced_pins.clear()
 
     def _redirect_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
-        """Restart a small upload that would wait for a timeout at a holder that is no longer a candidate."""
+        """Restart an upload that would wait for a timeout at a holder that is no longer a candidate."""
         if submission.stage == Stage.MASKING:
             submission.candidates = candidates or submission.candidates
-        elif submission.stage in (Stage.UPLOADING, Stage.WAITING) and self._lacks_two_shares(
-            submission, candidates
-        ):
+        if submission.stage not in (Stage.UPLOADING, Stage.WAITING):
+            return
+        if self._lacks_two_shares(submission, candidates):
             self._start_upload(submission, candidates)
-        elif (
-            submission.stage == Stage.UPLOADING
-            and submission.is_small
-            and (candidates := self._list_key_holders(submission, candidates))
-        ):
+        elif candidates := self._list_key_holders(submission, candidates):
             is_kept = [peer in candidates for peer in submission.candidates[:ROOT_COUNT]]
-            submission.retry_candidates = candidates
-            if not (any(is_kept[1:]) and is_kept[0]):
-                submission.due_at += self._now - submission.started_at
-                submission.candidates, submission.started_at = candidates, self._now
-                self._effects.append(Upload(submission))
+            if submission.holder_keys and any(self._domains.values()) and not all(is_kept):
+                # Any two shares may not do. A first holder that has the bytes sends them to the substitute.
+                first = submission.candidates[0]
+                self._start_upload(submission, sorted(candidates, key=lambda peer: peer != first))
+            elif submission.stage == Stage.UPLOADING and submission.is_small:
+                submission.retry_candidates = candidates
+                if not (any(is_kept[1:]) and is_kept[0]):
+                    submission.due_at += self._now - submission.started_at
+                    submission.candidates, submission.started_at = candidates, self._now
+                    self._effects.append(Upload(submission))
 
     def _handle_fsync(self, submission: Submission, error: RefusalError | None) -> None:
         if submission.outcome is not None:

@@ -7,7 +7,7 @@ authors, and an update whose lineage has too few after all gets no holders. See 
 import operator
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from itertools import compress
 
 from peermoe.coordinator.core.fleet import Fleet, Member
@@ -23,6 +23,7 @@ _MAX_EXTRA_RECRUIT_COUNT = 4
 _MAX_RECRUITMENT_COUNT = 8
 # Of one clinic on one lineage. Other merges move the head, so its identity alone would allow any number.
 _MAX_LEFTOVER_COUNT = 2
+_SPARE_AUTHOR_COUNT = 2
 
 
 class AuthorAdmission:
@@ -43,17 +44,20 @@ class AuthorAdmission:
         # clinic -> the experts that it must train for leftover work
         self._recruits: dict[str, list[int]] = {}
         self._admitted_lineages: set[int] = set()
+        # A round, and the lineages whose authors upload in it without waiting for each other's intents.
+        self._advance_admission = 0, frozenset[int]()
         # By lineage, until it has enough of them.
         self._waiting_authors: dict[int, set[str]] = defaultdict(set)
 
     def list_trainers(self) -> list[Member]:
-        return [
-            member
-            for member in self._fleet.members.values()
-            if (member.usage or (member.health and member.health.is_training and member.health.note_count))
+        return list(filter(self._is_trainer, self._fleet.members.values()))
+
+    def _is_trainer(self, member: Member) -> bool:
+        return (
+            bool(member.usage or (member.health and member.health.is_training and member.health.note_count))
             and member.name in self._state.joined_sequences
             and not (member.is_leaving or member.name in self._fleet.revocations)
-        ]
+        )
 
     def get_min_count(self) -> int:
         return get_min_author_count(len(self.list_trainers()))
@@ -71,13 +75,34 @@ class AuthorAdmission:
         if not is_trainer or (member.usage and intent.next_experts is not None):
             self._forecasts[member.name] = intent.round + 1, intent.next_experts or []
 
+    def list_forecasts(self, round_number: int) -> list[tuple[str, list[int]]]:
+        """Return the live clinics that have one for the round, each with its experts."""
+        forecasts = ((name, *self._forecasts[name]) for name in sorted(self._forecasts))
+        is_live = self._fleet.is_live
+        return [
+            (name, experts) for name, number, experts in forecasts if number == round_number and is_live(name)
+        ]
+
+    def admit_in_advance(self, round_number: int) -> frozenset[int]:
+        """Return the lineages that will have a batch although some of their forecasts are wrong."""
+        min_count = self.get_min_count() + _SPARE_AUTHOR_COUNT if self._state.genesis.is_masked else 0
+        expected = self._list_expected_authors(round_number)
+        lineages = frozenset(lineage for lineage, names in expected.items() if len(names) >= min_count)
+        self._advance_admission = round_number, lineages
+        return lineages
+
     def start_round(self, is_training: bool, is_resumed: bool) -> None:
         """The unsealed contributions of a resumed round have their other authors already."""
-        self._admitted_lineages.clear()
+        admitted_round, lineages = self._advance_admission
+        self._admitted_lineages = set(lineages) if admitted_round == self._state.round_number else set()
         self._waiting_authors.clear()
         self._is_training, self._recruits = is_training, {}
         self._min_author_count = self.get_min_count()
-        leftovers, (expected, unknown_count) = self._list_leftovers(), self._list_expected_authors()
+        leftovers, number = self._list_leftovers(), self._state.round_number
+        expected = self._list_expected_authors(number) if is_training else defaultdict(set)
+        unknown_count = is_training * (
+            len(self._fleet.list_live_members()) - len(self.list_forecasts(number))
+        )
         self._omitted_lineages = {
             lineage
             for lineage in self._state.lineages.keys() - leftovers.keys()
@@ -93,7 +118,7 @@ class AuthorAdmission:
             extra_count = min(previous_counts[terms[0].sequence], _MAX_EXTRA_RECRUIT_COUNT)
             self._recruitment_counts[terms[0].sequence] = previous_counts[terms[0].sequence] + 1
             count = self._min_author_count + extra_count - len(_list_authors(terms))
-            for name in self._rank_recruits(lineage, terms, expected[lineage])[: max(count, 0)]:
+            for name in self._choose_recruits(lineage, terms, expected[lineage], max(count, 0)):
                 self._recruits.setdefault(name, []).append(self._state.lineages[lineage].expert)
 
     def can_complete_leftovers(self) -> bool:
@@ -101,7 +126,8 @@ class AuthorAdmission:
         return any(
             len(authors := _list_authors(terms)) < MIN_TERM_COUNT
             and self._recruitment_counts[terms[0].sequence] < _MAX_RECRUITMENT_COUNT
-            and len(authors) + len(self._rank_recruits(lineage, terms, ())) >= MIN_TERM_COUNT
+            and len(authors) + len(self._choose_recruits(lineage, terms, (), MIN_TERM_COUNT))
+            >= MIN_TERM_COUNT
             for lineage, terms in self._list_leftovers().items()
         )
 
@@ -171,20 +197,17 @@ class AuthorAdmission:
         unsealed = {lineage: self.list_unsealed_contributions(lineage) for lineage in self._state.lineages}
         return {lineage: terms for lineage, terms in unsealed.items() if terms}
 
-    def _list_expected_authors(self) -> tuple[dict[int, set[str]], int]:
-        """Return the live clinics that expect to select each lineage, and how many have no forecast."""
+    def _list_expected_authors(self, round_number: int) -> dict[int, set[str]]:
+        """Return the live clinics that expect to select each lineage."""
         expected: dict[int, set[str]] = defaultdict(set)
-        unknown_count = 0
-        for member in self._fleet.list_live_members() if self._is_training else ():
-            round_number, experts = self._forecasts.get(member.name, (0, []))
-            if round_number != self._state.round_number:
-                unknown_count += 1
-                continue
-            for lineage in self._state.iterate_lineages(member.name, experts):
-                expected[lineage].add(member.name)
-        return expected, unknown_count
+        for name, experts in self.list_forecasts(round_number):
+            for lineage in self._state.iterate_lineages(name, experts):
+                expected[lineage].add(name)
+        return expected
 
-    def _rank_recruits(self, lineage: int, terms: list[Pending], expected: Collection[str]) -> list[str]:
+    def _choose_recruits(
+        self, lineage: int, terms: list[Pending], expected: Collection[str], count: int
+    ) -> list[str]:
         """Those who train the expert anyway come first, and then those with notes for it."""
         state, expert = self._state, self._state.lineages[lineage].expert
         excluded = _list_authors(terms) | state.get_head(lineage).authors
@@ -193,14 +216,21 @@ class AuthorAdmission:
             rotation = zlib.crc32(f"{member.name}/{lineage}/{state.round_number}".encode())
             return member.is_stalled, member.name not in expected, expert not in member.usage, rotation
 
-        members = (
-            member
-            for member in self.list_trainers()
-            if member.is_live
-            and member.name not in excluded
-            and state.get_lineage(member.name, expert) == lineage
-        )
-        return [member.name for member in sorted(members, key=rank_member)]
+        def rank_members(members: Iterable[Member]) -> list[Member]:
+            eligible = (
+                member
+                for member in filter(self._is_trainer, members)
+                if member.is_live
+                and member.name not in excluded
+                and state.get_lineage(member.name, expert) == lineage
+            )
+            return sorted(eligible, key=rank_member)[:count]
+
+        # Ranking the whole fleet for each lineage would delay a round's opening.
+        ranked = rank_members(map(self._fleet.members.__getitem__, expected))
+        if len(ranked) < count or any(member.is_stalled for member in ranked):
+            ranked = rank_members(self._fleet.members.values())
+        return [member.name for member in ranked]
 
 
 def find_usage(member: Member, expert: int) -> bool | None:

@@ -52,4 +52,3 @@ def _iterate_needed_peers(context: Context) -> Iterator[tuple[str, set[str]]]:
             if gateway := tree.choose_gateway(lineage, context.fleet.members[root].uplink_mbps):
                 yield root, {gateway.name}
             yield gateway.name if gateway else root, relays
-    yield from (pair for pair in context.placement.take_new_holders() if context.fleet.is_live(pair[0]))

@@ -26,7 +26,7 @@ class Context:
         self.authors = AuthorAdmission(state, self.fleet)
         self.keys = KeyDirectory(self.fleet)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec)
-        # `Assignment.step_key` of the latest round.
+        # `Assignment.step_key` of the open round, or else of the next one.
         self.step_key = b""
         # lineage -> a version number that its head is to reach, because a client has seen it elsewhere
         self.required_numbers: dict[int, int] = {}

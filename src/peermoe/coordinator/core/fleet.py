@@ -9,7 +9,7 @@ from peermoe.coordinator.core.domains import FailureDomains
 from peermoe.coordinator.core.isolation import find_isolated_clinics
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.promotions import Promotion
-from peermoe.protocol.control import Health, Hello
+from peermoe.protocol.control import Assignment, Health, Hello
 from peermoe.transport.endpoint import Peer
 
 _DISK_FULL_BACKOFF_S = 30.0
@@ -45,6 +45,8 @@ class Member:
     disk_full_until: float = -math.inf
     # Peers with which it has been asked to keep a connection.
     connected_names: set[str] = field(default_factory=set)
+    # The last one of its session.
+    assignment: Assignment | None = None
     # From its latest Intent.
     intent_round: int = 0
     example_counts: dict[int, int] = field(default_factory=dict)
@@ -105,6 +107,7 @@ class Fleet:
         member.has_initial_weights = hello.has_initial_weights
         member.unmasking_key = hello.unmasking_key or b""
         member.is_connected, member.is_storage = True, hello.role == "storage"
+        member.assignment = None
         self.unreachable_peers.pop(name, None)
         self.capacities.pop(name, None)
         if hello.capacity_bytes is not None:

@@ -41,11 +41,13 @@ _SHARED_LOAD = 0.25
 # A holder's CPU time to receive, store and sum one contribution: a fixed part, and one for its bytes.
 _CONTRIBUTION_CPU_S, _CONTRIBUTION_BYTES_PER_S = 0.0018, 4e8
 # The same for a merge, whose second part is for the expert's weights.
-_MERGE_CPU_S, _WEIGHT_BYTES_PER_S = 0.025, 2.5e8
+_MERGE_CPU_S, _WEIGHT_BYTES_PER_S = 0.008, 4e8
 _PARTIAL_SUM_CPU_S = 0.03
 # Training, downloads and predictions take the rest of a holder's core.
 _CORE_SHARE = 0.5
 _GATEWAY_HOP_S = 0.1
+# What a holder sends to open a batch, in contributions.
+_MASK_SUM_RATIO = 1.5
 # Every commit waits for the witnesses, whose work grows with the fleet.
 _WITNESS_COST_S_PER_CLINIC = 0.002
 # Two roots serve one relay for every eight clinics.
@@ -69,9 +71,6 @@ class _Group:
     # The members that contribute in this round, and the number expected to.
     active: set[str] = field(default_factory=set)
     size: int = 0
-    previous_active: set[str] = field(default_factory=set)
-    # The holders to which its members have been asked to connect.
-    announced: set[str] = field(default_factory=set)
     # `Placement._arrival_count` when the candidates were chosen.
     arrival_count: int = 0
 
@@ -128,7 +127,7 @@ class Placement:
         self._estimate_group_cost()
         for lineage, groups in self._groups.items():
             for group in groups if lineage != SHARED else ():
-                group.size, group.previous_active, group.active = len(group.active), group.active, set()
+                group.size, group.active = len(group.active), set()
                 self._update_load(group, 0 if group.index else len(groups) - 1)
         members = self._fleet.members
         peers = sorted(
@@ -264,12 +263,6 @@ class Placement:
             if groups:
                 yield lineage, list(map(self._refresh_candidates, groups))
 
-    def take_new_holders(self) -> Iterator[tuple[str, set[str]]]:
-        """Yield the last round's authors, each with the holders that its group got since the last call."""
-        for group in chain.from_iterable(self._groups.values()):
-            new_names, group.announced = set(group.holders) - group.announced, set(group.holders)
-            yield from ((author, new_names) for author in sorted(group.previous_active) if new_names)
-
     def _replace_unreachable_holders(self, author: str, peers: list[Peer]) -> list[Peer]:
         """An author on the cut-off side of a partition saves on that side."""
         fleet = self._fleet
@@ -296,6 +289,10 @@ class Placement:
         self._witness_costs_s = dict.fromkeys(hosts, _WITNESS_COST_S_PER_CLINIC * len(members))
         self._step_megabits = _STEP_COPIES_PER_CLINIC * len(members) * contribution_megabits
         self._group_megabits = group_size * contribution_megabits
+        # A holder sends the other copies of its part of the uploads.
+        sent_count = group_size * (1 - 1 / self._copy_count) + _MASK_SUM_RATIO * self._state.genesis.is_masked
+        self._sent_megabits = sent_count * contribution_megabits
+        self._own_megabits = spec.experts_per_round * contribution_megabits
         self._rebuild_heaps()
 
     def _estimate_cpu_s(self, group_size: float) -> float:
@@ -313,13 +310,12 @@ class Placement:
     def _estimate_cost_s(self, name: str, size_share: float, total_load: float) -> float:
         """Return when a peer with `total_load` has merged `size_share` x a typical group."""
         member = self._fleet.members[name]
-        # A holder sends the other copies of its part of the uploads.
-        sent_share = 1 - 1 / self._copy_count
-        link_s = self._group_megabits * max(sent_share / member.uplink_mbps, 1 / member.downlink_mbps)
+        link_s = max(self._sent_megabits / member.uplink_mbps, self._group_megabits / member.downlink_mbps)
         # Training shares the core, and every lineage of a late author waits for it.
         cost_s = _EXCESS_TRAINING_RATIO * member.excess_training_s
         cost_s += total_load * max(self._group_cpu_s / _CORE_SHARE, link_s) + size_share * link_s
         cost_s += self._witness_costs_s.get(name, 0.0)
+        cost_s += 0.0 if member.is_storage else self._own_megabits / member.uplink_mbps
         # A root sends the step to the relays, through a gateway if that is faster.
         cost_s += min(self._step_megabits / member.uplink_mbps, _GATEWAY_HOP_S)
         return cost_s * _SLOW_COST_RATIO if member.is_slow else cost_s
@@ -380,10 +376,15 @@ class Placement:
         if costs_s[slowest] > (1 if is_upgrade else _REPLACEMENT_COST_RATIO) * costs_s[best]:
             self._set_candidates(group, [best if name == slowest else name for name in holders])
 
+    def _count_candidates(self) -> int:
+        """With one share for each domain, a save needs two certain shares, so each has a substitute."""
+        domains = self._fleet.domains
+        return 2 * ROOT_COUNT if domains.declared and domains.separates_shares() else _CANDIDATE_COUNT
+
     def _refresh_candidates(self, group: _Group) -> list[str]:
         fleet, candidates = self._fleet, group.candidates
         if (
-            len(candidates) < _CANDIDATE_COUNT
+            len(candidates) < self._count_candidates()
             or not fleet.can_accept(*candidates)
             or group.arrival_count != self._arrival_count
             or fleet.domains.needs_other_domain(candidates[:2])
@@ -395,15 +396,13 @@ class Placement:
 
     def _set_candidates(self, group: _Group, names: list[str]) -> None:
         previous = group.get_loads()
-        domains = self._fleet.domains
+        domains, count = self._fleet.domains, self._count_candidates()
         if domains.declared:
             # A second clinic of one domain gives way to a domain that the group lacks.
-            is_spread = len(names) == _CANDIDATE_COUNT and not domains.needs_other_domain(
-                names, "", len(names)
-            )
-            further = [] if is_spread else self.choose_further_peers(_CANDIDATE_COUNT, names)
-            names = domains.spread_names(names + further)[:_CANDIDATE_COUNT]
-        group.candidates = names + self.choose_peers(_CANDIDATE_COUNT - len(names), names)
+            is_spread = len(names) == count and not domains.needs_other_domain(names, "", count)
+            further = [] if is_spread else self.choose_further_peers(count, names)
+            names = domains.spread_names(names + further)[:count]
+        group.candidates = names + self.choose_peers(count - len(names), names)
         group.rankings, group.arrival_count = (), self._arrival_count
         self._change_loads(previous, group.get_loads())
 

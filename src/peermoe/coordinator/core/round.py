@@ -1,7 +1,6 @@
 """One round: who is awaited, when each lineage seals, and when each clinic is done."""
 
 import enum
-import itertools
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -9,13 +8,14 @@ from dataclasses import dataclass, field
 from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
+from peermoe.coordinator.core.assignments import send_assignment
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
 from peermoe.coordinator.core.stragglers import StragglerTimer, list_overdue_members, update_speeds
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import RoundOpened, format_contribution_id, format_expert
-from peermoe.protocol.control import Assignment, Declare, Intent, Withdraw
+from peermoe.protocol.control import Declare, Intent, Withdraw
 from peermoe.protocol.reports import ClinicResult, LineageResult, RoundResult
 from peermoe.transport.endpoint import Peer
 
@@ -156,16 +156,9 @@ class Round:
     def send_assignments(self) -> None:
         for clinic in sorted(self._reassigned):
             participant = self.participants[clinic]
-            peers = [*itertools.chain(*participant.holders.values())] if self._state.genesis.is_masked else []
-            message = Assignment(
-                self.number,
-                dict(participant.holders),
-                keys=self._context.keys.take_new_keys(clinic, peers),
-                domains=self._context.keys.take_new_domains(clinic, peers),
-                undecided_experts=sorted(participant.undecided),
-                step_key=self._context.step_key,
-            )
-            self._context.outbox.send_message(clinic, message)
+            holders, undecided = participant.holders, sorted(participant.undecided)
+            experts = self._fleet.members[clinic].example_counts
+            send_assignment(self._context, clinic, self.number, holders, undecided, experts)
         self._reassigned.clear()
 
     def postpone_deadlines(self, delay_s: float) -> None:

@@ -1,13 +1,13 @@
 """Opens and closes rounds, and collects the clinics' reports in between."""
 
+import math
 import statistics
 from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from blake3 import blake3
-
 from peermoe.config import RoundConfig
+from peermoe.coordinator.core.assignments import renew_step_key, send_advance_assignments
 from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.capacity import choose_fitting_experts
 from peermoe.coordinator.core.clipping import ClippingMonitor
@@ -88,6 +88,8 @@ class Scheduler:
         self._upload_order = list(range(self._state.genesis.model.expert_count))
         self._fitting_experts: set[int] | None = None
         self._next_open_at = self._fleet.now
+        self._assigned_at = math.inf
+        renew_step_key(context)
         # The operator has asked for this round, so it ignores the interval.
         self._requested_round = 0
         # (number, opening time) of recent rounds
@@ -222,7 +224,9 @@ class Scheduler:
                 self._open_round()
             elif self._fleet.now >= self.moves.commit_at and self.get_phase() == "waiting":
                 # A paused or finished network keeps its model.
-                apply_changes(self._context, self.moves.take_ready_moves())
+                apply_changes(self._context, moves := self.moves.take_ready_moves())
+                if moves:
+                    self._assign_next_round()
         elif (was_reconnecting or self._was_reconnecting) and self.get_phase() == "saving":
             self.round.await_all_clinics(elapsed_s)
         elif self._is_fleet_reconnecting(self.round):
@@ -259,6 +263,8 @@ class Scheduler:
             self.moves.request_prefetches()
         self._context.placement.rebalance_groups()
         self._context.heads.tree.rebuild_tree()
+        renew_step_key(self._context)
+        self._assign_next_round()
         request_connections(self._context)
         self._context.outbox.append_record(RoundClosed(round=self.round.number))
         rotate_checkpoints(
@@ -276,6 +282,11 @@ class Scheduler:
         self._next_open_at = self.round.opened_at + self._get_period_s(self.round)
         self.round = self._closing = self.match_reports = None
         return result
+
+    def _assign_next_round(self) -> None:
+        self._assigned_at = self._fleet.now
+        if not (self._is_last_round() or self._state.is_paused):
+            send_advance_assignments(self._context, self._state.round_number + 1)
 
     def _awaits_reconnections(self) -> bool:
         return self._reconnections.is_open(len(self._state.joined_sequences))
@@ -374,6 +385,9 @@ class Scheduler:
             return
         self._is_round_resumed = self._state.is_round_open
         if not self._is_round_resumed:
+            # A holder that has restarted has another key.
+            if self._assigned_at < self._fleet.last_connected_at:
+                self._assign_next_round()
             self._context.outbox.append_record(
                 RoundOpened(
                     round=self._state.round_number + 1,
@@ -390,9 +404,6 @@ class Scheduler:
             self._context, self.merges, record, opened_at, self.deadline_s, self._is_last_round()
         )
         self._openings.append((record.round, opened_at))
-        # Only a clinic that receives heads knows all of their digests.
-        digests = [self._state.get_head(lineage).digest for lineage in self._state.lineages]
-        self._context.step_key = blake3(repr((record.opened_at, digests)).encode()).digest(8)
         self._context.heads.tree.rebuild_tree()
         if len(self._openings) == 1:
             self._context.placement.rebalance_groups()
