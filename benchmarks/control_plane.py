@@ -7,8 +7,10 @@ python -m benchmarks.control_plane --clinics 1000 --deployed
 import argparse
 import asyncio
 import gc
+import itertools
 import json
 import multiprocessing
+import os
 import secrets
 import shutil
 import signal
@@ -21,6 +23,7 @@ import time
 from collections.abc import Callable, Coroutine
 from contextlib import ExitStack, aclosing
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +43,7 @@ from peermoe.model.protocol import SHARED
 from peermoe.model.registry import SYNTHETIC_MODEL, load_model
 from peermoe.protocol.reports import RoundResult, Status
 from peermoe.runtime.process_settings import raise_descriptor_limit
+from peermoe.runtime.tasks import discard_futures
 from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.manifest import Node
 from peermoe.testing.cluster.network import NetworkFiles
@@ -51,10 +55,17 @@ SETTINGS = ModelSettings(model=SYNTHETIC_MODEL, expert_bytes=20_000_000, options
 DEPLOYED_SETTINGS = msgspec.structs.replace(SETTINGS, options={"shared_sample_size": 192, "row_count": 1000})
 CLINICS_PER_DRIVER = 800
 DOMAIN_COUNT = 3
+# They include the handshakes, the joins and the first placement of each cohort.
+WARMUP_ROUND_COUNT = 2
 # Leaves idle time between rounds.
 DEPLOYED_INTERVAL_S_PER_CLINIC = 0.007
-# The history checker polls the ledger this often. It and 126 machines of a fleet poll the status.
-LEDGER_POLL_S, STATUS_POLL_S = 0.1, 0.02
+# The speed benchmark polls the ledger and the status this often.
+LEDGER_POLL_S, STATUS_POLL_S = 1.0, 0.25
+# Two drivers, or 5% of the clinics, are paused at any moment.
+DEPLOYED_DRIVER_COUNT, PAUSE_S = 40, 6.0
+
+# A driver's index, and the Unix time at which its pause began.
+Pause = tuple[int, float]
 
 
 def find_free_port() -> int:
@@ -105,16 +116,17 @@ def provision_network(
         bytes(ModelLayout(genesis.model).shared.build_file(tensors)),
         config.listen_address,
         dict(zip(names, links, strict=True)),
-        max(2, clinic_count // CLINICS_PER_DRIVER),
+        DEPLOYED_DRIVER_COUNT if is_deployed else max(2, clinic_count // CLINICS_PER_DRIVER),
         spread_s,
     )
+    module = "benchmarks.control_plane_coordinator" if is_deployed else "peermoe"
     return setup, Node(
         name=COORDINATOR_NAME,
         api_url=f"http://127.0.0.1:{config.api.port}",
         address="127.0.0.1",
         pid_file="",
         state_directory=str(config.state_directory),
-        command=[sys.executable, "-m", "peermoe", "coordinator", "run", "--config", str(config_file)],
+        command=[sys.executable, "-m", module, "coordinator", "run", "--config", str(config_file)],
         config_file=str(config_file),
         log_file=str(directory / "coordinator.log"),
         inbound=True,
@@ -122,7 +134,7 @@ def provision_network(
     )
 
 
-def start_driver(processes: ExitStack, create_coroutine: Callable[[], Coroutine[Any, Any, None]]) -> None:
+def start_driver(processes: ExitStack, create_coroutine: Callable[[], Coroutine[Any, Any, None]]) -> int:
     def run_driver() -> None:
         # A full collection pauses all of a driver's clinics at once, which separate machines would not.
         gc.set_threshold(50_000, 10, 1_000_000)
@@ -132,6 +144,16 @@ def start_driver(processes: ExitStack, create_coroutine: Callable[[], Coroutine[
     process.start()
     processes.callback(process.join)
     processes.callback(process.kill)
+    assert process.pid
+    return process.pid
+
+
+async def pause_drivers(pids: list[int], pauses: list[Pause]) -> None:
+    for index in itertools.cycle(range(len(pids))):
+        os.kill(pids[index], signal.SIGSTOP)
+        os.kill(pids[index - 2], signal.SIGCONT)
+        pauses.append((index, time.time()))
+        await asyncio.sleep(PAUSE_S / 2)
 
 
 def start_coordinator(processes: ExitStack, node: Node) -> subprocess.Popen[bytes]:
@@ -147,23 +169,26 @@ def read_peak_memory_mb(pid: int) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 10**6
 
 
-def describe_round(result: RoundResult) -> dict[str, float]:
-    done_times_s = sorted(clinic.done_s or result.duration_s for clinic in result.clinics.values())
+def describe_round(result: RoundResult, setup: Setup, pauses: list[Pause]) -> dict[str, float]:
+    paused = {index for index, start in pauses if -PAUSE_S < start - result.opened_at < result.duration_s}
+    clinics = [item for name, item in result.clinics.items() if setup.get_driver_index(name) not in paused]
+    done_times_s = sorted(clinic.done_s or result.duration_s for clinic in clinics)
     return {
         "round": result.round,
         "served_p99_s": done_times_s[len(done_times_s) * 99 // 100],
         "duration_s": result.duration_s,
         "cpu_s": result.coordinator_cpu_s,
         "server_bytes": result.server_bytes,
-        "merged_count": sum(lineage.merged_count for lineage in result.lineages),
+        "merged_share": round(
+            sum(item.included_count for item in clinics) / sum(item.contribution_count for item in clinics), 4
+        ),
     }
 
 
-async def wait_for_round(client: NodeClient, node: Node, round_number: int) -> dict[str, float]:
+async def wait_for_round(client: NodeClient, node: Node, round_number: int) -> RoundResult:
     while not (results := await client.fetch_rounds(node, round_number - 1)):
         await asyncio.sleep(0.5)
-    print(row := describe_round(results[0]), file=sys.stderr)
-    return row
+    return results[0]
 
 
 async def wait_for_status(client: NodeClient, node: Node, predicate: Callable[[Status], bool]) -> None:
@@ -189,50 +214,55 @@ async def poll_api(node: Node, token: str) -> None:
 
 
 async def measure_recovery(
-    processes: ExitStack, client: NodeClient, node: Node, clinic_count: int, round_number: int
+    processes: ExitStack, client: NodeClient, node: Node, setup: Setup, round_number: int
 ) -> dict[str, Any]:
     shutil.rmtree(node.state_directory)
     killed_at = time.monotonic()
     start_coordinator(processes, node)
     await wait_for_status(client, node, lambda _: True)
     recovered_s = time.monotonic() - killed_at
-    await wait_for_status(client, node, lambda status: status.live_clinic_count == clinic_count)
+    await wait_for_status(client, node, lambda status: status.live_clinic_count == len(setup.links))
     return {
         "ledger_recovered_s": round(recovered_s, 2),
         "all_reconnected_s": round(time.monotonic() - killed_at, 2),
-        "interrupted_round": await wait_for_round(client, node, round_number),
+        "interrupted_round": describe_round(await wait_for_round(client, node, round_number), setup, []),
     }
 
 
 async def measure_coordinator(
-    processes: ExitStack, setup: Setup, node: Node, arguments: argparse.Namespace
+    processes: ExitStack, setup: Setup, node: Node, driver_pids: list[int], arguments: argparse.Namespace
 ) -> dict[str, Any]:
     process, clinic_count, recovery = start_coordinator(processes, node), len(setup.links), {}
+    rounds, pauses, load = list[dict[str, float]](), list[Pause](), list[asyncio.Task[None]]()
     async with (
         asyncio.timeout(arguments.timeout),
         aclosing(NodeClient(token := setup.files.token_file.read_text())) as client,
         asyncio.TaskGroup() as tasks,
     ):
-        poller = tasks.create_task(poll_api(node, token)) if arguments.deployed else None
-        # The first round includes the handshakes and the joins, so it is not part of the medians.
-        rounds = [await wait_for_round(client, node, number) for number in range(1, arguments.rounds + 2)]
-        if poller:
-            poller.cancel()
+        for number in range(1, arguments.rounds + WARMUP_ROUND_COUNT + 1):
+            rounds.append(describe_round(await wait_for_round(client, node, number), setup, pauses))
+            print(rounds[-1], file=sys.stderr)
+            if arguments.deployed and number == 1:
+                load = [
+                    tasks.create_task(poll_api(node, token)),
+                    tasks.create_task(pause_drivers(driver_pids, pauses)),
+                ]
+        discard_futures(load)
         await asyncio.sleep(setup.spread_s / 2)
         peak_memory_mb = read_peak_memory_mb(process.pid)
         process.kill()
         process.wait()
         # No simulated clinic stores the shared parts, which a new coordinator would have to load.
         if arguments.recovery and not arguments.deployed:
-            recovery = await measure_recovery(processes, client, node, clinic_count, len(rounds) + 1)
-    expected_count = clinic_count * setup.genesis.model.experts_per_round
+            recovery = await measure_recovery(processes, client, node, setup, len(rounds) + 1)
+    measured = rounds[WARMUP_ROUND_COUNT:]
     return {
         "clinic_count": clinic_count,
         **{
-            f"median_{name}": statistics.median(row[name] for row in rounds[1:])
+            f"median_{name}": statistics.median(row[name] for row in measured)
             for name in ("cpu_s", "served_p99_s", "duration_s", "server_bytes")
         },
-        "min_merged_share": min(row["merged_count"] for row in rounds[1:]) / expected_count,
+        "min_merged_share": min(row["merged_share"] for row in measured),
         "peak_memory_mb": peak_memory_mb,
         **recovery,
         "rounds": rounds,
@@ -245,10 +275,12 @@ def run_benchmark(clinic_count: int, arguments: argparse.Namespace) -> dict[str,
         setup, node = provision_network(directory, clinic_count, arguments.spread, arguments.deployed)
         barrier = multiprocessing.Barrier(setup.driver_count)
         start_driver(processes, lambda: run_witnesses(setup))
-        for index in range(setup.driver_count):
-            start_driver(processes, lambda: run_clinics(setup, index, barrier.wait))  # noqa: B023
+        pids = [
+            start_driver(processes, partial(run_clinics, setup, index, barrier.wait))
+            for index in range(setup.driver_count)
+        ]
         try:
-            return asyncio.run(measure_coordinator(processes, setup, node, arguments))
+            return asyncio.run(measure_coordinator(processes, setup, node, pids, arguments))
         except TimeoutError:
             log_tail = Path(node.log_file).read_text()[-2000:]
             sys.exit(f"{clinic_count} clinics did not finish within {arguments.timeout} s:\n{log_tail}")
@@ -257,10 +289,12 @@ def run_benchmark(clinic_count: int, arguments: argparse.Namespace) -> dict[str,
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--clinics", type=int, nargs="+", default=[100, 1200, 12000])
-    parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after one that is not")
+    parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after two that are not")
     parser.add_argument("--spread", type=float, default=1.2, help="seconds that the slowest uploads take")
     parser.add_argument(
-        "--deployed", action="store_true", help="add idle time, shared updates and API pollers"
+        "--deployed",
+        action="store_true",
+        help="add idle time, shared updates, cohorts, pauses and API pollers",
     )
     parser.add_argument(
         "--no-recovery", dest="recovery", action="store_false", help="do not restart the coordinator"

@@ -182,6 +182,7 @@ class SimulatedClinic:
             self._setup.genesis.model,
             True,
             list(map(self._describe_pin, self._pins)),
+            {expert: head.version for expert, head in self._heads.items()},
             unmasking_key=self._unmasking_key,
             domain=link.domain,
         )
