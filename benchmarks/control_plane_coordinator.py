@@ -18,7 +18,9 @@ class ScriptedMatcher:
         self._usage = usage
         return {}
 
-    def decide_changes(self, round_number: int, cohorts: Cohorts, _: Mapping[str, MatchReport]) -> list[Split]:
+    def decide_changes(
+        self, round_number: int, cohorts: Cohorts, _: Mapping[str, MatchReport]
+    ) -> list[Split]:
         groups: dict[tuple[int, int], list[str]] = {}
         for clinic, experts in self._usage.items() if round_number == 1 else ():
             for expert in experts:

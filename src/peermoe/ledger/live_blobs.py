@@ -1,5 +1,7 @@
 """Lists the blobs that a head, the retention window, a release or a pending contribution reaches."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from peermoe.ledger.blobs import HeldBlob
@@ -32,9 +34,7 @@ class LiveBlob(msgspec.Struct, gc=False):
         return self.contribution if self.contribution and self.contribution.record.masking else None
 
     def list_possible_keepers(self) -> list[str]:
-        """Return the clinics that may have seeds of a masked contribution."""
-        pending = self.masked_contribution
-        return [self.author, *pending.list_share_indices()] if pending else []
+        return self.contribution.list_possible_keepers() if self.contribution else []
 
     @property
     def key(self) -> str:
@@ -81,11 +81,14 @@ def list_public_blobs(state: LedgerState, expert: int) -> list[LiveBlob]:
     return list(blobs.values())
 
 
-def list_live_blobs(state: LedgerState, expert: int) -> list[LiveBlob]:
+def list_live_blobs(
+    state: LedgerState, expert: int, is_included: Callable[[Pending], bool] | None = None
+) -> list[LiveBlob]:
+    """`is_included` selects among the unmerged contributions."""
     blobs = [
         describe_contribution(lineage, pending)
         for lineage in state.list_lineages(expert)
-        for pending in state.lineages[lineage].pending.values()
+        for pending in filter(is_included, state.lineages[lineage].pending.values())
     ]
     merged = state.get_blob_table(expert).list_contributions()
     blobs += [describe_contribution(expert, pending, is_unmerged=False) for pending in merged]

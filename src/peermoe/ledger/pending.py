@@ -29,6 +29,10 @@ class Pending(msgspec.Struct, gc=False, omit_defaults=True):
         indices = {name: position % SHARE_COUNT for position, name in enumerate(self.masking.key_holders)}
         return indices | dict(self.later_key_holders)
 
+    def list_possible_keepers(self) -> list[str]:
+        """Return the clinics that may have its seeds, if it is masked."""
+        return [self.record.clinic, *self.list_share_indices()] if self.record.masking else []
+
     def build_merge_input(self, head_merge_count: int) -> MergeInput:
         record, staleness = self.record, head_merge_count - self.base_merge_count
         return MergeInput(record.clinic, record.example_count, record.norm, staleness, record.is_external)

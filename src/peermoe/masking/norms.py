@@ -6,6 +6,7 @@ learns only the norm.
 """
 
 import math
+import struct
 from collections.abc import Iterable
 from typing import Annotated, Final
 
@@ -34,7 +35,8 @@ _USUAL_RATIO, _MAX_RATIO = 1.5, 4.0
 _SHARE_PAIRS: Final = [
     (get_share_seeds(index), get_share_seeds((index + 1) % SHARE_COUNT)) for index in range(SHARE_COUNT)
 ]
-_SKETCH_TYPE: Final = np.dtype("<i2")
+_PROJECTIONS: Final = struct.Struct(f"<{_PROJECTION_COUNT}h")
+_SIGN_BITS: Final = int.from_bytes(b"\x00\x80" * _PROJECTION_COUNT, "little")
 
 Sketch = Annotated[bytes, msgspec.Meta(max_length=SKETCH_BYTES)]
 
@@ -64,9 +66,8 @@ def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, 
     else:
         return None
     # The next share's second mask is the one that this share lacks.
-    halves = np.frombuffer(sketches[seed_set] + sketches[next_seed_set], _SKETCH_TYPE)
-    projections = halves[:_PROJECTION_COUNT] - halves[-_PROJECTION_COUNT:]
-    deviation = math.ldexp(math.hypot(*projections.tolist()), _DROPPED_BITS - FRACTION_BITS)
+    projections = _subtract_halves(sketches[seed_set], sketches[next_seed_set])
+    deviation = math.ldexp(math.hypot(*projections), _DROPPED_BITS - FRACTION_BITS)
     estimate = unit * (deviation / math.sqrt(_PROJECTION_COUNT) / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR)
     if math.frexp(unit)[0] != 0.5:
         raise RefusalError("invalid_delta", f"the unit {unit:g} is not a power of two")
@@ -75,6 +76,18 @@ def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, 
         message = f"the holders measure a norm of about {estimate:.2g}, but {declared_norm:.2g} is declared"
         raise RefusalError("invalid_delta", message)
     return max(declared_norm, estimate / _USUAL_RATIO)
+
+
+def _subtract_halves(first: bytes, second: bytes) -> tuple[int, ...]:
+    """Return the first half of `first` minus the second half of `second`, as wrapping 16-bit integers.
+
+    All lanes are subtracted in one integer, because NumPy's calls would be a sixth of a save's CPU time.
+    """
+    size = _PROJECTIONS.size
+    left, right = int.from_bytes(first[:size], "little"), int.from_bytes(second[size:], "little")
+    # With the sign bits fixed, no lane borrows from the next.
+    lanes = ((left | _SIGN_BITS) - (right & ~_SIGN_BITS)) ^ (~(left ^ right) & _SIGN_BITS)
+    return _PROJECTIONS.unpack(lanes.to_bytes(size, "little"))
 
 
 def _project_vectors(vectors: list[Residues], seed: bytes) -> NDArray[np.int64]:

@@ -30,7 +30,7 @@ def create_seed_set(seed_indices: Iterable[int]) -> int:
 
 
 def get_share_seeds(share_index: int) -> int:
-    return create_seed_set(list_seed_indices(share_index))
+    return 1 << share_index | 1 << (share_index + 1) % SHARE_COUNT
 
 
 def select_seeds(seeds: Seeds, seed_set: int) -> Seeds:

@@ -83,7 +83,8 @@ def compress_frame(messages: object) -> bytes:
 
 def decompress_frame(frame: bytes, max_bytes: int) -> bytes:
     try:
-        # The reader stops at the limit, and a truncated frame fails to decode.
-        return zstandard.ZstdDecompressor().stream_reader(frame).read(max_bytes)
+        if not 0 <= (size := zstandard.frame_content_size(frame)) <= max_bytes:
+            raise msgspec.DecodeError(f"the frame's content size is {size}; expected 0 to {max_bytes} bytes")
+        return zstandard.decompress(frame)
     except zstandard.ZstdError as error:
         raise msgspec.DecodeError(str(error)) from error

@@ -181,8 +181,13 @@ class HeadPublisher:
         self._described.clear()
 
     def _filter_members(self, clinics: Iterable[str], head: Head) -> list[str]:
-        get_lineage, expert, lineage = self._state.get_lineage, head.expert, head.lineage
-        return [clinic for clinic in clinics if get_lineage(clinic, expert) == lineage]
+        assignments, expert, lineage, root = (
+            self._state.assignments,
+            head.expert,
+            head.lineage,
+            dict[int, int](),
+        )
+        return [clinic for clinic in clinics if assignments.get(clinic, root).get(expert, expert) == lineage]
 
     def _get_broadcast_period_s(self) -> float:
         return _BROADCAST_PERIOD_S_PER_CLINIC * len(self._fleet.members)

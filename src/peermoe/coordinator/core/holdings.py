@@ -43,6 +43,8 @@ class Holdings:
         self.inputs_in_use: dict[bytes, tuple[int, set[str]]] = {}
         # Clinics that may have lost a pin since repair last checked them.
         self.unchecked_clinics: set[str] = set()
+        # The experts of those pins.
+        self.unchecked_experts: set[int] = set()
         # Experts that may have obsolete pins.
         self.changed_experts: set[int] = set()
         # (expert, digest) -> the pins in `_versions` with that digest
@@ -88,6 +90,7 @@ class Holdings:
         self.unchecked_clinics.add(clinic)
         for pin in self.pins_by_clinic[clinic].intersection(pins):
             self._remove_report(clinic, pin)
+            self.unchecked_experts.add(pin.expert)
 
     def forget_clinic(self, clinic: str) -> None:
         self.remove_reports(clinic, self.pins_by_clinic[clinic])

@@ -17,6 +17,15 @@ def list_keepers(reports: Keepers, is_usable: Callable[[str], bool]) -> dict[str
     return {name: seeds for name, seeds in reports.items() if seeds.bit_count() >= 2 and is_usable(name)}
 
 
+def list_live_keepers(fleet: Fleet, reports: Keepers, author: str) -> dict[str, int]:
+    """Return the author, and the live inbound peers with a whole key share."""
+    keepers, members = {}, fleet.members
+    for name, seeds in reports.items():
+        if name == author or (seeds.bit_count() >= 2 and (member := members[name]).is_live and member.peer):
+            keepers[name] = seeds
+    return keepers
+
+
 def choose_masked_holders(fleet: Fleet, keepers: Keepers, author: str) -> tuple[str, ...]:
     """Return two holders of record, which have different key shares, or nothing."""
     holders = [name for name in keepers if name != author]

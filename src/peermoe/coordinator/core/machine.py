@@ -40,7 +40,7 @@ from peermoe.protocol import control
 from peermoe.protocol.reports import RoundResult
 
 # Holders batch their reports for this long, which bounds the frames per second at any fleet size.
-_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC = 0.015, 0.00003
+_MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC = 0.015, 0.00007
 # Twice the CPU time that a clinic costs in a whole round.
 _ANSWER_DELAY_S_PER_CLINIC = 0.004
 _HOLDER_MESSAGES = (control.Held, control.Lost, control.Discarded)

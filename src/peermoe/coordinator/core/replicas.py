@@ -9,6 +9,7 @@ from peermoe.coordinator.core.key_shares import find_staying_keepers, is_protect
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger import records
 from peermoe.ledger.live_blobs import LiveBlob, describe_blob, list_live_blobs
+from peermoe.ledger.pending import Pending
 from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Version
 
@@ -43,7 +44,8 @@ class ReplicaIndex:
         self._fleet = context.fleet
         # Only for the experts that have any.
         self._deficits: dict[int, list[Deficit]] = {}
-        # By expert: every holder of record, and those that have ceased to be one since its last scan.
+        # By expert: every holder of a version's blob, and those that have ceased to be one since its last
+        # scan. The holders and keepers of contributions are found by their reports.
         self._holders = {expert: set[str]() for expert in context.state.versions}
         self._scanned_sequence = 0
         self._unscanned_experts = set(context.state.versions)
@@ -55,12 +57,16 @@ class ReplicaIndex:
         """Return every blob with too few live, confirmed holders, without any grace period."""
         holdings = self._context.holdings
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
-        experts, self._unscanned_experts = self._unscanned_experts, set()
+        experts = self._unscanned_experts | holdings.unchecked_experts
+        self._unscanned_experts, holdings.unchecked_experts = set(), set()
         if unchecked:
             self.return_count += any(map(self.is_eligible, unchecked))
             # An author or a third holder may have lost the last copy of a blob with a deficit.
             experts.update(self._improvable_experts, self._deficits)
             experts.update(key for key, names in self._holders.items() if not names.isdisjoint(unchecked))
+            experts.update(
+                pin.expert for name in unchecked for pin in holdings.pins_by_clinic[name] if pin.clinic
+            )
         trusted = set(filter(self.is_eligible, self._fleet.inbound_names - unchecked)) if experts else set()
         for expert in sorted(experts.union(self._deficits)):
             deficits = self._deficits.pop(expert, [])
@@ -116,7 +122,11 @@ class ReplicaIndex:
         if self._scanned_sequence != self._state.sequence:
             self._scanned_sequence, self._unscanned_experts = self._state.sequence, set(self._holders)
         self.list_deficits()
-        return set(filter(self._fleet.is_live, set[str]().union(*self._holders.values())))
+        names = set[str]().union(*self._holders.values())
+        for lineage in self._state.lineages.values():
+            for pending in lineage.pending.values():
+                names.update(pending.holders, pending.list_possible_keepers())
+        return set(filter(self._fleet.is_live, names))
 
     def is_needed(self, holder: str) -> bool:
         """Whether a blob of `holder` has fewer than two eligible holders, or too few key shares."""
@@ -198,14 +208,12 @@ class ReplicaIndex:
                 self._context.holdings.unchecked_clinics.update(self._fleet.inbound_names)
             return
         holders: tuple[str, ...] = getattr(record, "holders", ())
-        self._holders[expert].update(holders)
         if type(record) is records.ContributionSaved:
             is_complete = True
-            if record.masking:
-                self._holders[expert].update(record.masking.key_holders, (record.clinic,))
         elif type(record) is records.BatchSealed:
             return
         else:
+            self._holders[expert].update(holders)
             is_merge = isinstance(record, records.VersionCommitted) and record.step_digest is not None
             is_complete = is_merge and expert not in self._deficits
         # The holders of a save or a merge are live, but one may be leaving.
@@ -219,16 +227,28 @@ class ReplicaIndex:
         holders = self._holders[expert] = set()
         domains = self._fleet.domains
         self._improvable_experts.discard(expert)
-        for blob in list_live_blobs(self._state, expert):
+
+        def needs_check(pending: Pending) -> bool:
+            record, masking = pending.record, pending.record.masking
+            return (
+                not trusted.issuperset(pending.holders)
+                or record.clinic in unchecked
+                or bool(
+                    masking and (pending.later_key_holders or not unchecked.isdisjoint(masking.key_holders))
+                )
+                or record.contribution_id in deficient_keys
+                or domains.is_one_domain(pending.holders)
+            )
+
+        for blob in list_live_blobs(self._state, expert, needs_check):
             holders.update(blob.holders)
             is_improvable = domains.is_one_domain(blob.holders) or (
                 blob.is_released and domains.count_domains(blob.holders) < _RELEASED_COPY_COUNT
             )
             if is_improvable:
                 self._improvable_experts.add(expert)
-            holders.update(keepers := blob.list_possible_keepers())
-            is_trusted = blob.holders and trusted.issuperset(blob.holders) and unchecked.isdisjoint(keepers)
-            if is_improvable or not is_trusted or (deficient_keys and blob.key in deficient_keys):
+            is_trusted = blob.holders and trusted.issuperset(blob.holders) and not blob.contribution
+            if is_improvable or not is_trusted or blob.key in deficient_keys:
                 yield self._find_deficit(blob)
 
     def _find_deficit(self, blob: LiveBlob) -> Deficit | None:

@@ -10,7 +10,7 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
-from peermoe.coordinator.core.keepers import choose_masked_holders, list_keepers, survives_one_failure
+from peermoe.coordinator.core.keepers import choose_masked_holders, list_live_keepers, survives_one_failure
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
@@ -139,20 +139,21 @@ class SaveTracker:
             self._save_contribution(reports, message)
 
     def _save_contribution(self, reports: Reports, message: Declare) -> None:
-        pin, declaration = reports.pin, message.declaration
-        candidates, fleet = self._holdings.list_contribution_holders(pin), self._context.fleet
-        lineage = self._state.get_lineage(pin.clinic, pin.expert)
-        if declaration.masking:
-            # The author repeats its declaration, which the fold's outcome then decides.
-            if self._is_folding(lineage):
-                return
+        pin, declaration, fleet = reports.pin, message.declaration, self._context.fleet
+        author, masking = pin.clinic, declaration.masking
+        if masking:
             # Status must show a missing domain before a save does without it.
             fleet.domains.record_availability()
-            keepers = list_keepers(reports, {pin.clinic, *candidates}.__contains__)
-            is_protected = survives_one_failure(fleet, keepers)
-            holders = choose_masked_holders(fleet, keepers, pin.clinic) if is_protected else ()
+            keepers = list_live_keepers(fleet, reports, author)
+            if not survives_one_failure(fleet, keepers):
+                return
+            holders = choose_masked_holders(fleet, keepers, author)
         else:
-            holders = fleet.domains.choose_holders(candidates, pin.clinic)
+            holders = fleet.domains.choose_holders(self._holdings.list_contribution_holders(pin), author)
+        lineage = self._state.get_lineage(author, pin.expert)
+        # The author repeats its declaration, which the fold's outcome then decides.
+        if masking and self._is_folding(lineage):
+            return
         if declaration.is_external and fleet.now < self._context.draining_until:
             # The author repeats its declaration. Otherwise API clients could keep a replacement waiting.
             return
@@ -394,7 +395,8 @@ class SaveTracker:
         waiting = self._declarations[pin.clinic].get(pin)
         if waiting and waiting.declaration.base_digest == record.base_digest:
             del self._declarations[pin.clinic][pin]
-        self._refusal_counts.pop((pin.clinic, pin.expert), None)
+        if self._refusal_counts:
+            self._refusal_counts.pop((pin.clinic, pin.expert), None)
         is_original = record.clinic == pin.clinic and record.base_version == pin.base_version
         original_id = None if is_original else record.contribution_id
         base_digest = record.base_digest if record.is_external else None
