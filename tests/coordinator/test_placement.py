@@ -57,6 +57,21 @@ def test_holders_are_live_inbound_peers_other_than_the_author_and_stay_the_same(
     assert kept == placement.list_first_holders(0)[:2]
 
 
+def test_groups_of_an_expert_with_larger_contributions_are_smaller():
+    fleet, _ = create_placement(200)
+    genesis = replace(create_genesis(), encoding="lowrank")
+    ranks = ({"weight": Rank(0, 200)}, {"weight": Rank(0, 20)})
+    spec = replace(genesis.model, expert_shapes={"weight": (1000, 1000)}, ranks=ranks)
+    placement = Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, "lowrank"))
+    for name in fleet.members:
+        placement.add_peer(name)
+    placement.rebalance_groups()
+    for name in fleet.members:
+        placement.rank_holders(name, 0)
+        placement.rank_holders(name, 1)
+    assert [len(groups) for _, groups in placement.iterate_candidates()] == [5, 2]
+
+
 def test_load_follows_bandwidth():
     fleet, placement = create_placement(1000)
     for index, name in enumerate(fleet.members):

@@ -15,11 +15,13 @@ from hashlib import blake2s
 from itertools import chain, takewhile
 from operator import attrgetter
 
+from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, ROOT_COUNT
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.ledger.state import LedgerState
+from peermoe.masking.contribution import get_blob_size
 from peermoe.masking.shares import order_key_holders
 from peermoe.model.protocol import SHARED
 from peermoe.transport.endpoint import Peer
@@ -42,7 +44,7 @@ _SHARED_LOAD = 0.25
 _CONTRIBUTION_CPU_S, _CONTRIBUTION_BYTES_PER_S = 0.0018, 4e8
 # The same for a merge, whose second part is for the expert's weights.
 _MERGE_CPU_S, _WEIGHT_BYTES_PER_S = 0.008, 4e8
-_PARTIAL_SUM_CPU_S = 0.03
+_PARTIAL_SUM_CPU_S = 0.01
 # Training, downloads and predictions take the rest of a holder's core.
 _CORE_SHARE = 0.5
 _GATEWAY_HOP_S = 0.1
@@ -63,6 +65,8 @@ class _Group:
     index: int
     load: float
     holder_count: int
+    # The bytes of its expert's contributions, if they differ from expert to expert.
+    contribution_size: int = 0
     # The holders, and then their substitutes.
     candidates: list[str] = field(default_factory=list)
     # The candidates as peers, with each holder that receives uploads in front. Empty if outdated.
@@ -236,7 +240,7 @@ class Placement:
         group = self._memberships.get((clinic, lineage))
         if group is None:
             groups = self._groups[lineage]
-            limit = math.inf if lineage == SHARED else self._group_size_limit
+            limit = self._compute_size_limit(groups[0]) if groups and lineage != SHARED else math.inf
             group = next((group for group in groups if group.size < limit), None) or self._add_group(lineage)
             group.size += lineage != SHARED
             group.member_count += 1
@@ -279,11 +283,9 @@ class Placement:
         self._merged_bytes = self._merged_count = 0
         contribution_megabits = self._contribution_size / BYTES_PER_MEGABIT
         self._best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
-        limit = int(_MAX_GROUP_TRANSFER_S * self._best_mbps / contribution_megabits)
-        self._group_size_limit = min(max(limit, _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
         cohort_size = len(members) * spec.experts_per_round / spec.expert_count
-        self._typical_group_size = group_size = min(max(cohort_size, 1), self._group_size_limit)
-        self._group_cpu_s = self._estimate_cpu_s(group_size)
+        group_size = min(max(cohort_size, 1), self._compute_size_limit(None))
+        self._group_cpu_s = self._estimate_cpu_s(group_size, self._contribution_size)
         # A peer whose cost changed between two rebuilds would leave the heap.
         hosts = (name for name, member in members.items() if member.health and member.health.witness)
         self._witness_costs_s = dict.fromkeys(hosts, _WITNESS_COST_S_PER_CLINIC * len(members))
@@ -295,8 +297,17 @@ class Placement:
         self._own_megabits = spec.experts_per_round * contribution_megabits
         self._rebuild_heaps()
 
-    def _estimate_cpu_s(self, group_size: float) -> float:
-        contribution_s = _CONTRIBUTION_CPU_S + self._contribution_size / _CONTRIBUTION_BYTES_PER_S
+    def _get_contribution_size(self, group: _Group | None) -> float:
+        return (group and group.contribution_size) or self._contribution_size
+
+    def _compute_size_limit(self, group: _Group | None) -> int:
+        limit = (
+            _MAX_GROUP_TRANSFER_S * self._best_mbps * BYTES_PER_MEGABIT / self._get_contribution_size(group)
+        )
+        return min(max(int(limit), _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
+
+    def _estimate_cpu_s(self, group_size: float, contribution_size: float) -> float:
+        contribution_s = _CONTRIBUTION_CPU_S + contribution_size / _CONTRIBUTION_BYTES_PER_S
         return group_size * contribution_s + _MERGE_CPU_S + self._codec.layout.file_size / _WEIGHT_BYTES_PER_S
 
     def _rebuild_heaps(self) -> None:
@@ -332,6 +343,9 @@ class Placement:
             group = _Group(len(groups), _SHARED_LOAD, 2)
         else:
             group = _Group(len(groups), 1, self._copy_count if groups else ROOT_COUNT)
+            if self._state.genesis.is_masked:
+                expert = self._state.lineages[lineage].expert
+                group.contribution_size = get_blob_size(get_masked_shape(self._codec, expert))
         groups.append(group)
         if len(groups) == 1 and lineage != SHARED and (best := self.choose_peers(1, ())):
             # After a restart or a takeover, the previous roots have the remainder and the connections.
@@ -344,14 +358,18 @@ class Placement:
 
     def _update_load(self, group: _Group, partial_sum_count: int) -> None:
         previous = group.get_loads()
-        load = (self._estimate_cpu_s(group.size) + partial_sum_count * _PARTIAL_SUM_CPU_S) / self._group_cpu_s
+        cpu_s = self._estimate_cpu_s(group.size, self._get_contribution_size(group))
+        load = (cpu_s + partial_sum_count * _PARTIAL_SUM_CPU_S) / self._group_cpu_s
         group.load = _LOAD_UNIT * math.ceil(load / _LOAD_UNIT)
         self._change_loads(previous, group.get_loads())
 
     def _replace_slow_holder(self, group: _Group, peers_by_bandwidth: list[str]) -> None:
         """Replace at most one holder in a round, so that the others still have the remainder."""
         holders = group.holders
-        size_share, members = max(group.size / self._typical_group_size, group.load), self._fleet.members
+        byte_share = (
+            group.size * self._get_contribution_size(group) / BYTES_PER_MEGABIT / self._group_megabits
+        )
+        size_share, members = max(byte_share, group.load), self._fleet.members
         alternatives = self.choose_peers(_CANDIDATE_COUNT, holders)
         # The ranking is for a typical group, and a larger one may need a faster peer than its first entries.
         slowest_mbps = min((members[name].bandwidth_mbps for name in holders), default=math.inf)
