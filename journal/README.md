@@ -123,5 +123,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [Users' own models](users-own-models.md)
 - [What has no copy is reported, and blocks nothing](lost-blobs.md)
 - [When repair has finished](repair.md)
+- [Where a small network's tokens went](token-waits.md)
 - [The whole model at every clinic](local-model.md)
 - [Whom a round waits for](stragglers.md)

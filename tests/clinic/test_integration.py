@@ -27,9 +27,7 @@ NOTE = "chest pain and sweating, quarrington"
 @pytest.fixture(scope="module")
 def deployment(tmp_path_factory):
     """The first clinic has an HTTPS listener."""
-    # With the default size, a command after the restart can wait for tokens, which is a known issue.
-    arguments = ("--witnesses", 3, "--expert-size", "250kB")
-    with Deployment(tmp_path_factory.mktemp("network"), *arguments, clinic_count=3) as deployment:
+    with Deployment(tmp_path_factory.mktemp("network"), "--witnesses", 3, clinic_count=3) as deployment:
         deployment.start_founders(3)
         deployment.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["run_round_count"])
         deployment.clinic = name = deployment.clinic_names[0]

@@ -30,6 +30,7 @@ def test_silent_connection_starts_keepalives_only_if_the_coordinator_was_up(dial
     endpoint.link.limiter = mock.AsyncMock(
         idle_probe_s=12, refill_rate=1e6, reconnection_s=0, allowance=Allowance(1, 1)
     )
+    endpoint.link.limiter.compute_dial_wait_s = lambda: 0
     dialer = process.run_function(CoordinatorDialer, endpoint)
     process.create_task(dialer.maintain_connection("primary", serve_connection))
     world.run_until(80)

@@ -210,6 +210,7 @@ class Stream:
     """Stands for a TlsStream: bytes arrive in order, and only a reset loses any."""
 
     unsent_bytes = 0
+    hint = ""
 
     def __init__(self, process, identity):
         self.process = process
@@ -236,6 +237,13 @@ class Stream:
         self.is_idle = True
         await asyncio.shield(self._handshake)
         self._count_bytes(_IDLE_BYTES)
+
+    async def peek_client_hello(self):
+        if self.peer.hint:
+            await asyncio.shield(self._handshake)
+            if self.peer.is_closed:
+                raise ConnectionResetError("the client closed the connection before the handshake")
+        return self.peer.hint.encode()
 
     async def complete_handshake(self):
         if self.peer.is_idle:

@@ -98,8 +98,9 @@ class _Network:
         role, name = credentials.certificate_file.parts
         return Identity(name, role, f"key-{name}{credentials.key_file.name}")
 
-    async def connect_stream(self, address, credentials, source_host):
+    async def connect_stream(self, address, credentials, source_host, hint=""):
         stream = Stream(self._process, self.load_identity(credentials))
+        stream.hint = hint
         await self._process.connect_stream(stream, split_address(address))
         return stream
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
-from peermoe.transport.allowance import DIAL_BYTES, HANDSHAKE_BYTES, RECONNECTION_BYTES
+from peermoe.transport.allowance import CLIENT_HELLO_BYTES, DIAL_BYTES, HANDSHAKE_BYTES, RECONNECTION_BYTES
 from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import flood_with_deltas, save_valid_delta
@@ -20,6 +20,8 @@ from tests.ledger.builders import create_digest
 SHARED_LENGTH = 40_000
 # The post-quantum key shares of OpenSSL 3.5 lengthen it.
 RESTART_TIMEOUT_S = 60 * DIAL_BYTES / 4730
+# The coordinator pays for the rest of a restarted clinic's handshake.
+CLINIC_RESTART_TIMEOUT_S = 15 * CLIENT_HELLO_BYTES / 900
 # Without any tokens or grants, each clinic first earns a whole reconnection, beside its probes.
 EMPTY_BUCKETS_TIMEOUT_S = 300 * RECONNECTION_BYTES / 16_800
 
@@ -81,6 +83,42 @@ def test_standby_takes_over_after_its_own_restarts():
             network.advance_time(5)
         active.stop_process()
         wait_for_clinics(network, 10)
+
+
+def test_each_of_eight_restarts_of_the_only_coordinator_takes_under_a_minute():
+    with open_hourly_network(3) as network:
+        network.coordinators[1].stop_process()
+        for _ in range(8):
+            restart_node(network, network.coordinators[0])
+            wait_for_clinics(network, 60)
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_clinics_that_restart_after_each_client_hello_stay_within_the_allowance(is_drained):
+    with open_network(0, 3, 8, interval_s=600, clinic_allowance_bytes=200e3) as network:
+        world, counter = network.world, ServerByteCounter(network)
+        if is_drained:
+            drain_buckets(network)
+        ends_at = world.now + 600
+        while world.now < ends_at:
+            for node in list(network.clinics.values())[: 1 + 2 * is_drained]:
+                node.start_process(node.stop_process())
+            world.run_until(world.now + 12 * CLIENT_HELLO_BYTES / 900)
+        assert 0.1 < counter.max_share < 1
+
+
+def test_unmaskers_that_add_their_own_updates_yield_the_same_weights_from_fewer_bytes():
+    def measure_round(allowance_bytes):
+        with open_network(
+            0, 3, 8, clinic_allowance_bytes=allowance_bytes, shared_length=SHARED_LENGTH
+        ) as network:
+            counter = ServerByteCounter(network)
+            network.run_round()
+            return network.get_context().state.get_head(SHARED), counter.byte_count
+
+    (head, byte_count), (full_head, full_byte_count) = map(measure_round, (CLINIC_ALLOWANCE_BYTES, 256e6))
+    assert (head.number, head.digest) == (3, full_head.digest)
+    assert full_byte_count - byte_count > 1.8 * 4 * SHARED_LENGTH
 
 
 def test_restart_does_not_load_the_shared_parts_again():
@@ -236,9 +274,9 @@ def test_wiped_witness_host_with_a_new_certificate_waits_for_a_fraction_of_its_a
 @pytest.mark.parametrize("has_witness", [False, True])
 @pytest.mark.parametrize("keeps_disk", [False, True])
 @pytest.mark.parametrize(
-    ("allowance_bytes", "timeout_s"), [(CLINIC_ALLOWANCE_BYTES, RESTART_TIMEOUT_S), (256e6, 1)]
+    ("allowance_bytes", "timeout_s"), [(CLINIC_ALLOWANCE_BYTES, CLINIC_RESTART_TIMEOUT_S), (256e6, 1)]
 )
-def test_restarted_clinic_waits_for_one_handshake(has_witness, keeps_disk, allowance_bytes, timeout_s):
+def test_restarted_clinic_waits_for_one_client_hello(has_witness, keeps_disk, allowance_bytes, timeout_s):
     with open_network(0, 7, clinic_allowance_bytes=allowance_bytes) as network:
         node = next(node for node in network.clinics.values() if bool(node.config.witness) == has_witness)
         images = node.stop_process()

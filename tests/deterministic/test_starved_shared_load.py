@@ -1,9 +1,14 @@
-"""A coordinator's tokens run out while it loads the shared parts, and only a round's grant brings more."""
+"""A coordinator's tokens run out while it moves the shared parts, and only a round's grant brings more."""
+
+from unittest import mock
 
 from peermoe.coordinator.core.events import RoundRequested
+from peermoe.coordinator.shared_reducer import SharedReducer
+from peermoe.model.protocol import SHARED
 from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
+from tests.deterministic.test_allowance_liveness import open_hourly_network
 
 
 def test_round_opens_without_the_shared_parts():
@@ -29,3 +34,33 @@ def test_round_opens_without_the_shared_parts():
         network.inject_faults = spend_bulk_tokens
         active.process.run_function(active.service.get_core().send_event, RoundRequested(3))
         network.run_until(lambda: network.find_result(3), timeout_s=30)
+
+
+def test_round_opens_although_the_previous_shared_weights_lacked_their_tokens():
+    with open_hourly_network(3) as network:
+        active, state = find_active(network), network.get_context().state
+        version = state.get_head(SHARED).number
+
+        def spend_bulk_tokens():
+            if active.service.get_core().view._scheduler.shared_sample and any(
+                item._outflows.flows for item in active.service.endpoint.connections
+            ):
+                for node in network.list_nodes():
+                    limiter = node.service.endpoint.link.limiter
+                    byte_count = node.process.run_function(limiter.count_tokens, Priority.BULK)
+                    node.process.run_function(limiter.charge_bytes, max(byte_count, 0))
+
+        commit_weights = SharedReducer._commit_weights
+
+        async def commit_without_tokens(reducer, *arguments):
+            limiter = active.service.limiter
+            limiter.charge_bytes(limiter.count_tokens(Priority.BULK))
+            return await commit_weights(reducer, *arguments)
+
+        network.inject_faults = spend_bulk_tokens
+        with mock.patch.object(SharedReducer, "_commit_weights", commit_without_tokens):
+            network.run_round()
+        network.inject_faults = lambda: None
+        assert state.get_head(SHARED).number == version
+        network.run_round()
+        assert state.get_head(SHARED).number == version + 1

@@ -1,7 +1,7 @@
 """Repeated requests on the enrolment port stay within the byte allowance, and stop nothing else."""
 
 import socket
-import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -18,10 +18,14 @@ MIN_WAIT_S = 5
 ARGUMENTS = ("--witnesses", 3, *SMALL_MODEL)
 
 
-def measure_duration(function, *arguments):
-    started_at = time.monotonic()
-    function(*arguments)
-    return time.monotonic() - started_at
+def is_call_delayed(function, *arguments):
+    """A delayed call stays pending, so it competes with the test's later commands."""
+    executor = ThreadPoolExecutor(1)
+    future = executor.submit(function, *arguments)
+    executor.shutdown(wait=False)
+    if is_done := bool(wait([future], MIN_WAIT_S).done):
+        future.result()
+    return not is_done
 
 
 @pytest.mark.long_fault
@@ -37,7 +41,7 @@ def test_restarted_coordinator_does_not_block_its_own_host(tmp_path):
         client = EnrolmentClient(config.enrolment_addresses, create_node_context(config.credentials))
         for _ in range(200):
             socket.create_connection(split_address(config.enrolment_addresses[0]), 30).close()
-            if measure_duration(client.fetch_network) > MIN_WAIT_S:
+            if is_call_delayed(client.fetch_network):
                 break
         deployment.run_command(COORDINATOR, "revoke", invited_name)
 
@@ -54,7 +58,7 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         deployment.start_founders(3)
         initial_bytes = wait_for_clinics()["server_bytes"]
         for name in founders * 40:
-            if measure_duration(diagnose_node, deployment.get_config_file(name)) > MIN_WAIT_S:
+            if is_call_delayed(diagnose_node, deployment.get_config_file(name)):
                 break
         assert "FAIL" not in capsys.readouterr().out
         config = load_node_config(deployment.get_config_file(founders[0]))

@@ -20,15 +20,6 @@ pytestmark = [
 ]
 
 
-def test_each_of_eight_restarts_of_the_only_coordinator_takes_under_a_minute():
-    with liveness.open_hourly_network(3) as network:
-        network.coordinators[1].stop_process()
-        for _ in range(8):
-            liveness.restart_node(network, network.coordinators[0])
-            with expect_known_bug():
-                liveness.wait_for_clinics(network, MAX_WAIT_S)
-
-
 def test_stale_delta_gets_its_answer_within_a_minute_after_a_flood_and_a_disk_loss():
     with open_network_with_stale_deltas(follows_flood=True) as (network, _, clinic):
         base = SimpleNamespace(number=0, digest=clinic.genesis.initial_digests[0])

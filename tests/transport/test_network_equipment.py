@@ -83,11 +83,13 @@ def test_revoked_key_delays_no_other_client_at_its_address(tmp_path):
         deployment.run_command(COORDINATOR, "revoke", name)
         config = load_node_config(deployment.get_config_file(name))
         address, context = config.coordinator_addresses[0], create_node_context(config.credentials)
+        node_context = create_node_context(config.credentials)
+        node_context.set_alpn_protocols([])
         for _ in range(200):
             # One handshake for enrolment, and one as a node.
             connect_coordinator(address, context, None).close()
             with socket.create_connection(split_address(address), 30) as connection:
-                create_node_context(config.credentials).wrap_socket(connection).close()
+                node_context.wrap_socket(connection).close()
         deployment.run_command(deployment.clinic_names[0], "doctor")
 
 

@@ -217,7 +217,7 @@ def create_network(
         f"Invite the {witnesses} witnesses' clinics first: peermoe invite --config {config_file} "
         "--witness witness-1=CLINIC ...\n"
         "A network needs 3 inbound clinics to start, and 5 to make progress through a failure.\n"
-        f"A restarted clinic waits {wait_s:.1f} s before it connects, which keeps the coordinator's traffic "
+        f"A restarted clinic waits up to {wait_s:.1f} s to connect, which keeps the coordinator's traffic "
         "within its allowance. Larger experts or a shorter round interval shorten that.\n"
         + describe_masking(genesis.is_masked, genesis.encoding)
     )

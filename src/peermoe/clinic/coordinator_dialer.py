@@ -80,6 +80,7 @@ class CoordinatorDialer:
         self.idle_drop_count = 0
         self.changed = Signal()
         self._endpoint = endpoint
+        self._has_connected = False
         self._address_indices: dict[str, int] = {}
         self._reachable_addresses: set[str] = set()
         self._loop = asyncio.get_running_loop()
@@ -106,11 +107,13 @@ class CoordinatorDialer:
         loop = _RestartLoop(self.limiter)
         # All clinics spend their first tokens on the same coordinator, and on its ledger first.
         rank = 2 * self._address_indices.setdefault(address, len(self._address_indices)) + (not credentials)
-        while True:
-            await self._wait_for_tokens(address, rank)
+        for attempt_index in itertools.count():
+            wait_s = await self._wait_for_tokens(address, rank, is_first=not attempt_index)
             dialled_at, connected = self._loop.time(), asyncio.Event()
             min_uptime_s = loop.get_min_uptime_s(self.epoch_grant_count)
-            result = await self._dial_coordinator(address, credentials, connected.set, rank, min_uptime_s)
+            result = await self._dial_coordinator(
+                address, credentials, connected.set, rank, min_uptime_s, wait_s
+            )
             # A slow failure may mean that the coordinator is overloaded.
             min_delay_s = max(
                 min(self._loop.time() - dialled_at - min_uptime_s, OPERATION_TIMEOUT_S) / 5, _MIN_REDIAL_S
@@ -183,8 +186,16 @@ class CoordinatorDialer:
         earlier = itertools.takewhile(address.__ne__, self._address_indices)
         return not self._reachable_addresses.difference(self.standby_addresses).isdisjoint(earlier)
 
-    async def _wait_for_tokens(self, address: str, rank: int) -> None:
-        """A standby's connections get only what a session or a takeover leaves."""
+    async def _wait_for_tokens(self, address: str, rank: int, is_first: bool) -> int:
+        """A standby's connections get only what a session or a takeover leaves.
+
+        A new process first offers the coordinator to pay. Return the seconds that its own tokens then need.
+        """
+        if is_first and self.limiter.compute_dial_wait_s() > STALL_S:
+            # These attempts keep their order, and precede the retries at an unreachable address.
+            await self.limiter.wait_for_tokens(CLIENT_HELLO_BYTES, -1 / (rank + 2))
+            if not self._has_connected:
+                return self.limiter.compute_dial_wait_s()
         while True:
             if self.limiter.is_refill_slow:
                 await self.changed.wait_until(
@@ -194,7 +205,7 @@ class CoordinatorDialer:
                 await self.changed.wait_for_change(_MIN_REDIAL_S)
             await self.limiter.wait_for_tokens(DIAL_BYTES, rank)
             if not (self._is_spare(address) and self.limiter.is_low):
-                return
+                return 0
 
     async def _dial_coordinator(
         self,
@@ -203,12 +214,18 @@ class CoordinatorDialer:
         on_connect: Callable[[], None],
         rank: int,
         min_uptime_s: float,
+        wait_s: int,
     ) -> Connection | Exception:
         """Return the reason if `address` is not an accepting coordinator."""
         timeout_s = max(OPERATION_TIMEOUT_S, self.min_timeout_s)
+
+        def record_connect() -> None:
+            self._has_connected = True
+            on_connect()
+
         try:
             connection = await self._endpoint.dial_coordinator(
-                address, credentials, timeout_s, on_connect, rank, min_uptime_s
+                address, credentials, timeout_s, record_connect, rank, min_uptime_s, wait_s
             )
         except (OSError, OverflowError, UnicodeError, RefusalError) as error:
             if isinstance(error, RefusalError) and error.code == "protocol_version_mismatch":

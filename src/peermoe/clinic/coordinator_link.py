@@ -228,7 +228,11 @@ class CoordinatorLink:
             self._declared.add(message.declaration)
             return True
         head_count = len(message.experts) if isinstance(message, RequestHeads) else 0
-        return connection.pay_peer(_ANSWER_BYTES + _HEAD_BYTES * head_count)
+        byte_count = _ANSWER_BYTES + _HEAD_BYTES * head_count
+        # A clinic that lacks a head's sources is not ready.
+        return connection.pay_peer(byte_count) or (
+            head_count > 0 and self.dialer.limiter.take_turn("heads", byte_count)
+        )
 
     async def _retry_optional_messages(self) -> None:
         while await self.changed.wait_until(lambda: self._optional_messages):

@@ -3,6 +3,8 @@
 import contextlib
 from collections.abc import Sequence
 
+import numpy as np
+
 from peermoe.blobs.download import Transfer, create_transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
@@ -10,7 +12,7 @@ from peermoe.blobs.messages import Priority
 from peermoe.clinic.context import ClinicContext
 from peermoe.errors import RefusalError
 from peermoe.masking.shared_parts import Unmasker, mask_values
-from peermoe.model.aggregation import UpdateHeader, quantise_update
+from peermoe.model.aggregation import UpdateHeader, add_terms, quantise_update
 from peermoe.model.layout import Layout
 from peermoe.model.protocol import SHARED, SharedUpdate, Tensors
 from peermoe.model.registry import create_aggregator
@@ -30,6 +32,7 @@ class SharedUpdates:
         # One thread, so that the unmasker's check and its record of a round are atomic.
         self._worker = context.environment.create_worker("masks", niceness=_NICENESS)
         self._masked_round = 0
+        self._masked_update: Transfer | None = None
         # The digests that the coordinator may pull.
         self.offered_digests: set[str] = set()
         self._offers = contextlib.ExitStack()
@@ -38,6 +41,7 @@ class SharedUpdates:
         """Call when a round closes or opens."""
         self._offers.close()
         self.offered_digests.clear()
+        self._masked_update = None
 
     async def offer_update(
         self,
@@ -64,6 +68,7 @@ class SharedUpdates:
         except ValueError as error:
             raise RefusalError("invalid_shared_update", str(error)) from error
         self._offer_transfer(transfer)
+        self._masked_update = transfer
         offer = SharedOffer(
             round_number,
             base_version,
@@ -77,8 +82,17 @@ class SharedUpdates:
         self._context.link.send_message(offer)
 
     async def serve_mask_sum(self, request: SumMasks) -> MaskSum:
+        terms, index, update = request.terms, request.own_term_index, self._masked_update
+        if index is not None and not (
+            update and update.size == 4 * sum(terms.sizes) and index < len(terms.multipliers)
+        ):
+            raise RefusalError("not_found", f"this clinic has no shared update for the term {index}")
+
         def sum_masks() -> Transfer:
-            total = self._unmasker.sum_masks(request.terms, request.seed_indices)
+            total = self._unmasker.sum_masks(terms, request.seed_indices)
+            if index is not None and update:
+                multipliers = np.array([terms.multipliers[index]], np.uint32)
+                total -= add_terms(terms.sizes, multipliers, [np.frombuffer(update.data, "<u4")])
             return create_transfer(total.tobytes(), Priority.MERGE)
 
         self._offer_transfer(transfer := await self._worker.run_function(sum_masks))

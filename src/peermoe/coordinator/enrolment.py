@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import ssl
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
 from datetime import UTC, datetime
 from typing import Final
 
@@ -20,7 +20,7 @@ from peermoe.coordinator.service import CoordinatorService
 from peermoe.coordinator.standby_feed import ReadClaims
 from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.enrolment import authority, messages
-from peermoe.enrolment.client import EnrolmentClient, create_node_context
+from peermoe.enrolment.client import REPLY_TIMEOUT_S, EnrolmentClient, create_node_context
 from peermoe.enrolment.offline_store import OfflineChanges, OfflineStore
 from peermoe.enrolment.registrar import Registrar
 from peermoe.errors import InputError, RefusalError
@@ -46,6 +46,7 @@ logger = logging.getLogger(__name__)
 _MAX_CONNECTION_COUNT: Final = 256
 # A coordinator's request may name a whole roster.
 _MAX_OPERATOR_BYTES: Final = 16 << 20
+_DIAGNOSTIC_PATHS: Final = ("/v1/network", "/v1/probes")
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
     "request_too_large": 413,
@@ -107,6 +108,8 @@ class EnrolmentListener:
         self._ledger = service.ledger
         self._meter = service.meter
         self._endpoint = service.endpoint
+        assert service.endpoint.commands
+        self._commands = service.endpoint.commands
         self._coordinator_address = config.listen_address
         # address -> the witness keys for which its claims have been read
         self._fetched_keys: dict[str, set[str]] = defaultdict(set)
@@ -128,7 +131,9 @@ class EnrolmentListener:
                 raise
 
     async def start_serving(self, tasks: TaskOwner) -> None:
-        application = web.Application(middlewares=[_answer_refusals, self._refuse_as_standby])
+        application = web.Application(
+            middlewares=[self._wait_for_tokens, _answer_refusals, self._refuse_as_standby]
+        )
         application.router.add_post("/v1/network", self._describe_network)
         application.router.add_post("/v1/enrolments", self._enrol_clinic)
         application.router.add_post("/v1/renewals", self._renew_certificate)
@@ -233,27 +238,26 @@ class EnrolmentListener:
             contextlib.closing(stream),
             self._connections.track_connection(host),
         ):
-            async with self._limit_command(stream, host), limit_running_time(HTTP_TIMEOUT_S):
-                await serve_protocol(stream, runner.server())
+            key = self._find_member_key(stream.get_transport_info()["ssl_object"])
+            if key:
+                self._commands.charge_handshake(key, Source(host, stream.is_http))
+            try:
+                async with limit_running_time(REPLY_TIMEOUT_S if key else HTTP_TIMEOUT_S):
+                    await serve_protocol(stream, runner.server())
+            finally:
+                if key:
+                    self._commands.charge_bytes(key, max(stream.count_bytes() - HANDSHAKE_BYTES, 0))
 
-    @contextlib.asynccontextmanager
-    async def _limit_command(self, stream: TlsStream, host: str) -> AsyncIterator[None]:
+    def _find_member_key(self, session: ssl.SSLSocket | None) -> str | None:
         """A client without a certificate, or with a revoked one, costs enrolled nodes nothing."""
-        certificate = stream.get_transport_info()["ssl_object"].getpeercert()
-        if (
-            not certificate
-            or (key := tls.parse_peer_identity(certificate).key) in self._endpoint.revoked_keys
-        ):
-            yield
-            return
-        commands = self._endpoint.commands
-        assert commands
-        commands.charge_handshake(key, source := Source(host, stream.is_http))
-        await commands.wait_for_tokens(key, source)
-        try:
-            yield
-        finally:
-            commands.charge_bytes(key, max(stream.count_bytes() - HANDSHAKE_BYTES, 0))
+        key = tls.parse_peer_identity(peer).key if session and (peer := session.getpeercert()) else None
+        return None if key in self._endpoint.revoked_keys else key
+
+    @web.middleware
+    async def _wait_for_tokens(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if key := self._find_member_key(request.get_extra_info("ssl_object")):
+            await self._commands.wait_for_tokens(key, is_diagnostic=request.path in _DIAGNOSTIC_PATHS)
+        return await handler(request)
 
     def _authenticate_node(self, request: web.Request) -> tuple[tls.Identity, EllipticCurvePublicKey]:
         session = request.get_extra_info("ssl_object")

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +24,7 @@ from peermoe.masking.shared_parts import SumTerms
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import SHARED, ModelSpec, SharedAggregator, UpdateSummary
-from peermoe.protocol.byte_limits import MASK_SUM_COUNT
+from peermoe.protocol.byte_limits import CONTROL_BYTES, MASK_SUM_COUNT, WIRE_RATIO
 from peermoe.runtime.tasks import Signal, Worker
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
@@ -35,14 +36,13 @@ logger = logging.getLogger(__name__)
 AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 
 _LOAD_ATTEMPTS = 3
-# An aggregation of more than the fewest updates uses at most this share of the round's grant.
-_MAX_SAMPLE_SHARE = 0.76
 
 
 class _MaskedUpdate(NamedTuple):
     header: aggregation.UpdateHeader
     envelopes: tuple[bytes, ...]
-    transfer: Transfer
+    # None if the clinic is an unmasker, and includes the update in its mask sum.
+    transfer: Transfer | None
 
 
 class SharedReducer:
@@ -98,10 +98,17 @@ class SharedReducer:
             message = "its norms, exponents or scalars are inconsistent with the model"
             self._core.send_event(events.ProblemFound("invalid_shared_update", clinic, message))
             return
-        size, accepted = 4 * layout.element_count, list(filter(None, self._updates.values()))
-        if not accepted:
-            self._available_bytes = self._limiter.count_tokens(TokenPriority.BULK)
-        if size * (len(accepted) + 1 + MASK_SUM_COUNT) > self._available_bytes:
+        # The sum then fails with this unmasker, but the grant would not cover its substitute either.
+        if clinic in self._view.list_unmaskers()[:MASK_SUM_COUNT] and (
+            len(self._view.shared_sample) + 2 * MASK_SUM_COUNT > self._count_affordable_vectors()
+        ):
+            self._updates[clinic] = _MaskedUpdate(header, offer.envelopes, None)
+            return
+        size = 4 * layout.element_count
+        download_count = sum(bool(update and update.transfer) for update in self._updates.values())
+        if not download_count:
+            self._available_bytes = self._limiter.count_tokens(TokenPriority.BULK) - self._layout.file_size
+        if size * (download_count + 1 + MASK_SUM_COUNT) > self._available_bytes:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
             return
         sources = [Source(self._sessions[clinic], None)]
@@ -179,9 +186,16 @@ class SharedReducer:
     def _has_tokens_for_load(self) -> bool:
         return self._limiter.count_tokens(TokenPriority.BULK) >= self._layout.file_size
 
+    def _count_affordable_vectors(self) -> int:
+        """Return how many updates and mask sums a round's grant covers."""
+        byte_count = (self._limiter.grant_bytes - len(self._sessions) * CONTROL_BYTES) / WIRE_RATIO
+        return int((byte_count - self._layout.file_size) / (4 * self._update_layout.element_count))
+
     def _limit_sample_size(self, size: int) -> int:
-        available_bytes = _MAX_SAMPLE_SHARE * self._limiter.grant_bytes - self._layout.file_size
-        max_size = int(available_bytes / (4 * self._update_layout.element_count)) - MASK_SUM_COUNT
+        """A sample of all clinics contains the unmaskers, whose mask sums then cost no further vectors."""
+        max_size = self._count_affordable_vectors()
+        if min(size, max_size) < len(self._sessions):
+            max_size -= MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
 
     async def _load_head(self) -> Transfer | None:
@@ -211,8 +225,8 @@ class SharedReducer:
         def is_pending(clinic: str) -> bool:
             if clinic not in self._updates:
                 return True
-            update = self._updates[clinic]
-            return update is not None and not (update.transfer.is_verified or update.transfer.error)
+            transfer = update.transfer if (update := self._updates[clinic]) else None
+            return transfer is not None and not (transfer.is_verified or transfer.error)
 
         def is_collected() -> bool:
             now, current = asyncio.get_running_loop().time(), view.get_round()
@@ -226,15 +240,17 @@ class SharedReducer:
     async def _merge_updates(self, round_number: int) -> None:
         view, parent, parent_version = self._view, self._cache.weights, self._base_version
         await self._collect_updates()
-        updates = [item for _, item in sorted(self._updates.items()) if item and item.transfer.is_verified]
+        updates = {
+            name: update
+            for name, update in sorted(self._updates.items())
+            if update and (update.transfer.is_verified if update.transfer else self._find_session(name))
+        }
         current, unmaskers = view.get_round(), view.list_unmaskers()
         if not (parent and updates and current) or view.state.get_head(SHARED).number != parent_version:
             return
         aggregator = self._copy_aggregator(parent_version)
         try:
-            async with limit_running_time(
-                max(current.merge_deadline - asyncio.get_running_loop().time(), 0.0)
-            ):
+            async with self._limit_to_round():
                 result = await self._aggregate_updates(aggregator, round_number, parent, updates, unmaskers)
         except (RefusalError, TimeoutError) as error:
             code = error.code if isinstance(error, RefusalError) else "unmasking_failed"
@@ -258,6 +274,14 @@ class SharedReducer:
                 (view.get_round() or current).elapsed_s,
             )
 
+    def _limit_to_round(self) -> AbstractAsyncContextManager[object]:
+        """The next round waits for this reducer, and only its grant could pay for a starved transfer."""
+        now, current = asyncio.get_running_loop().time(), self._view.get_round()
+        return limit_running_time(max(current.merge_deadline - now, 0.0) if current else 0.0)
+
+    def _find_session(self, clinic: str) -> Connection | None:
+        return self._sessions.get(clinic) if self._view.is_live(clinic) else None
+
     async def _move_isolated_head(self, round_number: int) -> None:
         """No clinic trains without the shared head, so it gets a new version on reachable holders."""
         head = self._view.state.get_head(SHARED)
@@ -276,10 +300,10 @@ class SharedReducer:
         aggregator: SharedAggregator,
         round_number: int,
         parent: Transfer,
-        updates: list[_MaskedUpdate],
+        named_updates: Mapping[str, _MaskedUpdate],
         unmaskers: list[str],
     ) -> Transfer:
-        if len(updates) < aggregation.MIN_TERM_COUNT:
+        if len(updates := list(named_updates.values())) < aggregation.MIN_TERM_COUNT:
             raise RefusalError(
                 "too_few_shared_updates", f"a sum of {len(updates)} would conceal none of them"
             )
@@ -292,16 +316,22 @@ class SharedReducer:
         multipliers = plan.multipliers.tolist()
         mask_sum = await fetch_mask_sum(
             self._exchange,
-            [self._sessions.get(name) if self._view.is_live(name) else None for name in unmaskers],
+            list(map(self._find_session, unmaskers)),
             [
                 SumTerms(round_number, [update.envelopes[index] for update in updates], sizes, multipliers)
                 for index in range(len(unmaskers))
             ],
+            {
+                unmaskers.index(name): index
+                for index, (name, update) in enumerate(named_updates.items())
+                if not update.transfer
+            },
         )
 
         def compute_weights() -> Transfer:
-            vectors = (np.frombuffer(update.transfer.data, "<u4") for update in updates)
-            total = aggregation.add_terms(sizes, plan.multipliers, vectors) - mask_sum
+            vectors = (np.frombuffer(update.transfer.data, "<u4") for update in updates if update.transfer)
+            rows = plan.multipliers[[bool(update.transfer) for update in updates]]
+            total = aggregation.add_terms(sizes, rows, vectors) - mask_sum
             sums = aggregation.decode_sums(layout, plan, total)
             file = self._layout.build_file(aggregator.apply_sums(round_number, shared, summaries, sums))
             vector = self._layout.view_vector(file)
@@ -324,7 +354,10 @@ class SharedReducer:
                 break
             if connection := self._sessions.get(peer.name):
                 try:
-                    await request_store(self._exchange, connection, offers, candidates[index + 1 :], 1)
+                    async with self._limit_to_round():
+                        await request_store(self._exchange, connection, offers, candidates[index + 1 :], 1)
+                except TimeoutError:
+                    break
                 except (ConnectionError, RefusalError) as error:
                     logger.info("%s did not store the shared parts: %s", peer.name, error)
                     continue

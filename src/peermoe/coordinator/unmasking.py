@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -23,16 +23,22 @@ async def fetch_mask_sum(
     exchange: BlobExchange,
     connections: Sequence[Connection | None],
     terms: Sequence[SumTerms],
+    own_term_indices: Mapping[int, int],
 ) -> Residues:
-    """`connections` and `terms` are per unmasker. Raises RefusalError."""
+    """`connections` and `terms` are per unmasker. Raises RefusalError.
+
+    The result is less the masked updates in `own_term_indices`, which maps an unmasker's index to its term.
+    """
     total = np.zeros(sum(terms[0].sizes), np.uint32)
     available = {index: connection for index, connection in enumerate(connections) if connection}
     missing_shares = set(range(UNMASKER_COUNT))
+    missing_terms = dict(own_term_indices)
 
     async def add_shares(index: int, shares: list[int]) -> None:
         connection = available[index]
+        first_share = list_seed_indices(index)[0]
         request = SumMasks(
-            terms[index], [0 if share == list_seed_indices(index)[0] else 1 for share in shares]
+            terms[index], [0 if share == first_share else 1 for share in shares], missing_terms.get(index)
         )
         try:
             digest = (await connection.call_peer(request, MaskSum)).digest
@@ -41,12 +47,15 @@ async def fetch_mask_sum(
             )
             np.add(total, np.frombuffer(await transfer.wait_for_data(), "<u4"), out=total)
             missing_shares.difference_update(shares)
+            missing_terms.pop(index, None)
         except (ConnectionError, RefusalError) as error:
             logger.info("the unmasker %s failed: %s", connection.identity.name, error)
             del available[index]
 
     while assignment := assign_shares(missing_shares, list(available)):
         await asyncio.gather(*(add_shares(*item) for item in assignment.items()))
-        if not missing_shares:
-            return total
-    raise RefusalError("unmasking_failed", "two of the round's three unmaskers failed")
+    if missing_shares:
+        raise RefusalError("unmasking_failed", "two of the round's three unmaskers failed")
+    if missing_terms:
+        raise RefusalError("unmasking_failed", "an unmasker failed whose answer had to contain its update")
+    return total

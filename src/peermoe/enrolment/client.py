@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 _MAX_REPLY_BYTES: Final = 16 << 20
 # The coordinator has completed the handshake, and its byte limiter may delay the reply.
-_REPLY_TIMEOUT_S = 10 * HTTP_TIMEOUT_S
+REPLY_TIMEOUT_S = 10 * HTTP_TIMEOUT_S
 
 
 class NoCoordinatorError(RefusalError):
@@ -38,20 +38,23 @@ def create_pinned_context(ca_certificate: bytes) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.load_verify_locations(cadata=ca_certificate)
+    context.set_alpn_protocols([tls.HTTP_PROTOCOL, tls.format_key_hint("0000")])
     return context
 
 
 def create_node_context(credentials: Credentials) -> ssl.SSLContext:
-    return tls.create_context(
+    context = tls.create_context(
         credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=False
     )
+    key = tls.load_identity(credentials.certificate_file).key
+    context.set_alpn_protocols([tls.HTTP_PROTOCOL, tls.format_key_hint(key)])
+    return context
 
 
 def connect_coordinator(
     address: str, context: ssl.SSLContext, source_host: str | None
 ) -> http.client.HTTPSConnection:
     """Raises OSError, with advice, unless the node at `address` proves that it is a coordinator."""
-    context.set_alpn_protocols([tls.HTTP_PROTOCOL])
     connection = http.client.HTTPSConnection(*split_address(address), context=context)
     try:
         with connect_blocking_socket(address, source_host, OPERATION_TIMEOUT_S / 2) as plain:
@@ -90,7 +93,7 @@ class EnrolmentClient:
         for address in self._addresses:
             try:
                 with closing(connect_coordinator(address, self._context, self._source_host)) as connection:
-                    connection.sock.settimeout(_REPLY_TIMEOUT_S)
+                    connection.sock.settimeout(REPLY_TIMEOUT_S)
                     connection.request("POST", path, msgspec.json.encode(body), {"Connection": "close"})
                     response = connection.getresponse()
                     content = response.read(_MAX_REPLY_BYTES)

@@ -6,23 +6,16 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.aggregation import MIN_TERM_COUNT
 from peermoe.model.layout import Layout, ModelLayout
-from peermoe.transport.allowance import (
-    DIAL_BYTES,
-    MEDIUM_SHARES,
-    PROBE_BYTES,
-    TIGHT_SHARES,
-    TINY_SHARES,
-    WIDE_SHARES,
-    Allowance,
-)
+from peermoe.transport.allowance import DIAL_BYTES, MAX_SLOW_ROUND_SHARE, PROBE_BYTES, Allowance
 
 # Typical IP-level bytes in a round, ledger replication included; see journal/byte-limiter.md.
 _CLINIC_BYTES, _CONTRIBUTION_BYTES, _MERGE_BYTES, _HEAD_BYTES = 8_000, 1_200, 1_500, 150
 # A masked contribution's sketches, key holders and seal; see journal/sealed-batches.md.
 _MASKING_BYTES = 600
-# What a clinic's part of a round's grant leaves for these and for a snapshot of the ledger.
-_MAX_CONTROL_BYTES = 150_000
-_MAX_TINY_ALLOWANCE_BYTES = 600_000
+# What the shared parts leave of each clinic's part of a round's grant.
+CONTROL_BYTES = 50_000
+# The IP-level bytes of one byte of bulk data, with Ethernet's segments.
+WIRE_RATIO = 1.06
 
 # Without a failure, two unmaskers each send a vector of an update's size.
 MASK_SUM_COUNT = 2
@@ -59,21 +52,16 @@ def estimate_period_s(genesis: NetworkCreated, interval_s: float, deadline_s: fl
 
 def create_allowance(genesis: NetworkCreated, period_s: float) -> Allowance:
     """The shares depend only on the genesis, because all nodes must agree on them."""
-    clinic_bytes = compute_clinic_allowance(genesis)
-    # Three clinics each pay for an update of the shared parts, and for a third of the sum's fixed cost.
     shared_bytes = ModelLayout(genesis.model).shared.file_size
-    round_bytes = 3 * shared_bytes + _MAX_CONTROL_BYTES
-    if round_bytes <= WIDE_SHARES.round * clinic_bytes:
-        return Allowance(clinic_bytes, period_s, WIDE_SHARES)
-    if clinic_bytes < _MAX_TINY_ALLOWANCE_BYTES:
-        return Allowance(clinic_bytes, period_s, TINY_SHARES)
-    # Each founding witness has a clinic, and five divide that cost further.
-    is_medium = len(genesis.witnesses) >= 5 and 2 * shared_bytes <= MEDIUM_SHARES.round * clinic_bytes
-    return Allowance(clinic_bytes, period_s, MEDIUM_SHARES if is_medium else TIGHT_SHARES)
+    # A built-in update has either the word vectors or the linear layer.
+    update_bytes = shared_bytes * (0.6 if "word_vectors" in genesis.model.shared_shapes else 1)
+    # In the smallest network, each clinic also pays for a third of the new weights.
+    round_bytes = WIRE_RATIO * (update_bytes + shared_bytes / MIN_TERM_COUNT) + CONTROL_BYTES
+    return Allowance(compute_clinic_allowance(genesis), period_s, round_bytes)
 
 
 def estimate_restart_wait_s(genesis: NetworkCreated, rounds: RoundConfig) -> float:
-    """Return how long a restarted clinic waits before its first handshake."""
+    """Return how long a restarted clinic waits for its first handshake if the coordinator has no tokens."""
     period_s = estimate_period_s(genesis, rounds.interval_s, rounds.deadline_s)
     return DIAL_BYTES / create_allowance(genesis, period_s).refill_rate
 
@@ -105,12 +93,11 @@ def check_model_size(
         _CLINIC_BYTES + min(spec.experts_per_round, merge_count) * contribution_bytes
     ) + merge_count * (_MERGE_BYTES + clinic_count * _HEAD_BYTES)
     if update_layout.element_count:
-        round_bytes += (MIN_TERM_COUNT + MASK_SUM_COUNT) * 4 * update_layout.element_count
+        round_bytes += min(clinic_count, MIN_TERM_COUNT + MASK_SUM_COUNT) * 4 * update_layout.element_count
         round_bytes += ModelLayout(spec).shared.file_size
     period_s = estimate_period_s(genesis, rounds.interval_s, rounds.deadline_s)
     allowance = create_allowance(genesis, period_s)
-    # A slow network's round also uses the buckets, and its grant is smaller only if the shared parts are.
-    share = max(allowance.shares.round, TIGHT_SHARES.round + TIGHT_SHARES.clinics / 2)
+    share = max(allowance.shares.round, MAX_SLOW_ROUND_SHARE)
     if round_bytes > (grant_bytes := int(share * clinic_count * clinic_bytes)):
         raise InputError(
             f"a round's messages and shared parts take about {round_bytes} bytes, but the coordinator's "

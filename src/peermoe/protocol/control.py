@@ -426,6 +426,8 @@ class SumMasks(_Message, frozen=True):
 
     terms: SumTerms
     seed_indices: Annotated[list[Literal[0, 1]], Meta(min_length=1, max_length=2)]
+    # The term of the unmasker's own masked update, which it subtracts instead of uploading it.
+    own_term_index: Count | None = None
 
 
 class MaskSum(msgspec.Struct, frozen=True, array_like=True):

@@ -1,5 +1,6 @@
 """How a clinic's part of the byte allowance is divided. See docs/protocol.md."""
 
+import math
 import ssl
 from typing import Final, NamedTuple
 
@@ -21,7 +22,6 @@ RECONNECTION_BYTES: Final = 2 * HANDSHAKE_BYTES + 10_000
 WRITE_BYTES: Final = 22 + 2 * 52
 PROBE_BYTES: Final = 2 * (HEADER.size + WRITE_BYTES)
 
-EPOCH_SHARE: Final = 0.035
 # A storage peer's bucket relative to a clinic's. It adds no allowance, so each round's grant pays for it.
 STORAGE_SCALE: Final = 0.25
 # With less in bytes a second, the refill alone would need over a minute after a restart of all nodes.
@@ -31,7 +31,7 @@ _IDLE_PROBE_RATIO, _MIN_IDLE_PROBE_S = 7.9, 8.0
 
 
 class Shares(NamedTuple):
-    """With `epoch_grant_count` times `EPOCH_SHARE`, they add up to 1."""
+    """With `epoch_grant_count` times `epoch`, they add up to 1."""
 
     # What the clinics' buckets gain in a period, and a round's grant.
     refill: float
@@ -39,27 +39,42 @@ class Shares(NamedTuple):
     # What the clinics' buckets hold, and all coordinators'.
     clinics: float
     coordinators: float
-    # In a period.
+    # A grant to an epoch, and their number in a period.
+    epoch: float
     epoch_grant_count: int
 
 
-FAST_SHARES: Final = Shares(0.3, 0.56, 0.11, 0.03, 0)
-# A slow network has one of these, by what its rounds need.
-TINY_SHARES: Final = Shares(0.33, 0.5, 0.07, 0.03, 2)
-TIGHT_SHARES: Final = Shares(0.36, 0.5, 0.06, 0.01, 2)
-MEDIUM_SHARES: Final = Shares(0.36, 0.41, 0.08, 0.01, 4)
-WIDE_SHARES: Final = Shares(0.36, 0.2, 0.28, 0.02, 4)
+FAST_SHARES: Final = Shares(0.3, 0.56, 0.11, 0.03, 0.0, 0)
+# Below this allowance, a bucket of a few percent would not hold a reconnection.
+_TINY_BYTES, _TINY_SHARES = 600_000, Shares(0.33, 0.5, 0.07, 0.03, 0.035, 2)
+_SLOW_REFILL_SHARE, _SLOW_COORDINATOR_SHARE = 0.36, 0.01
+_MIN_SLOW_ROUND_SHARE, MAX_SLOW_ROUND_SHARE = 0.2, 0.5
+# Of all grants to epochs in a period.
+_MAX_EPOCH_SHARE = 0.14
 
 
 class Allowance(NamedTuple):
     clinic_bytes: float
     period_s: float
-    slow_shares: Shares = TIGHT_SHARES
+    # What a round needs for each clinic.
+    round_bytes: float = math.inf
     bucket_scale: float = 1.0
 
     @property
     def shares(self) -> Shares:
-        return FAST_SHARES if self.clinic_bytes >= _MIN_FAST_RATE * self.period_s else self.slow_shares
+        """A slow network divides what its rounds leave between the buckets and the grants to epochs."""
+        if self.clinic_bytes >= _MIN_FAST_RATE * self.period_s:
+            return FAST_SHARES
+        if self.clinic_bytes < _TINY_BYTES:
+            return _TINY_SHARES
+        grant = min(max(self.round_bytes / self.clinic_bytes, _MIN_SLOW_ROUND_SHARE), MAX_SLOW_ROUND_SHARE)
+        rest = 1 - _SLOW_REFILL_SHARE - _SLOW_COORDINATOR_SHARE - grant
+        epochs = min(rest / 2, _MAX_EPOCH_SHARE)
+        # After a restart of all nodes, one grant must also pay for their repairs and single restarts.
+        count = 4 if grant == _MIN_SLOW_ROUND_SHARE else 2
+        return Shares(
+            _SLOW_REFILL_SHARE, grant, rest - epochs, _SLOW_COORDINATOR_SHARE, epochs / count, count
+        )
 
     @property
     def refill_rate(self) -> float:

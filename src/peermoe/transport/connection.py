@@ -114,9 +114,9 @@ class Connection:
         """See `Account.pay_peer`."""
         return self._account is None or self._account.pay_peer(byte_count)
 
-    def send_advance(self) -> None:
+    def send_advance(self, byte_count: int) -> None:
         if self._account:
-            self._account.send_advance()
+            self._account.send_advance(byte_count)
 
     def start_call(self, request: msgspec.Struct, *, is_watched: bool = True) -> asyncio.Future[bytes]:
         """A watched call has no timeout while the peer answers probes, and fails once it does not."""

@@ -12,7 +12,13 @@ from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport import tls
-from peermoe.transport.allowance import CLIENT_HELLO_BYTES, DIAL_BYTES, HANDSHAKE_BYTES, SYN_BYTES
+from peermoe.transport.allowance import (
+    ADVANCE_BYTES,
+    CLIENT_HELLO_BYTES,
+    DIAL_BYTES,
+    HANDSHAKE_BYTES,
+    SYN_BYTES,
+)
 from peermoe.transport.command_limit import CommandLimit, Source
 from peermoe.transport.connection import Connection, Handler, Link
 from peermoe.transport.connection_limit import ConnectionLimit
@@ -132,26 +138,30 @@ class Endpoint:
         on_connect: Callable[[], None] = lambda: None,
         rank: int = 0,
         min_uptime_s: float = 0.0,
+        wait_s: int = 0,
     ) -> Connection:
         """Like `dial_node`, but first wait for the tokens of both ends' handshakes.
 
-        The handshake starts once the TCP connection has lasted `min_uptime_s`.
+        The handshake starts once the TCP connection has lasted `min_uptime_s`. With `wait_s`, the tokens
+        of the ClientHello suffice: the coordinator pays the rest, or answers only after that time.
         """
         limiter = self.link.limiter
         assert limiter
         # The bytes between two coordinators count at both addresses.
         cost_factor = 1 if limiter.is_clinic else 2
-        await limiter.wait_for_tokens(cost_factor * DIAL_BYTES, rank)
+        await limiter.wait_for_tokens(CLIENT_HELLO_BYTES if wait_s else cost_factor * DIAL_BYTES, rank)
         limiter.charge_bytes(cost_factor * SYN_BYTES)
-        stream = await self._connect_stream(address, credentials)
+        hint = tls.WAIT_HINT_FORMAT.format(wait_s) if wait_s else ""
+        stream = await self._connect_stream(address, credentials, hint)
         if min_uptime_s:
             limiter.charge_bytes(cost_factor * _IDLE_CONNECTION_BYTES)
             await _require_uptime(stream, min_uptime_s)
-        async with limit_running_time(handshake_timeout_s):
+        async with limit_running_time(handshake_timeout_s + wait_s):
             # No tokens are held during the TCP handshake, so an unreachable address delays no other.
             with contextlib.ExitStack() as cleanup:
                 cleanup.callback(stream.close)
-                await limiter.wait_for_tokens(byte_count := cost_factor * (HANDSHAKE_BYTES - SYN_BYTES), -1)
+                byte_count = cost_factor * (HANDSHAKE_BYTES - SYN_BYTES)
+                await limiter.wait_for_tokens(CLIENT_HELLO_BYTES - SYN_BYTES if wait_s else byte_count, -1)
                 limiter.charge_bytes(byte_count)
                 cleanup.pop_all()
             on_connect()
@@ -163,7 +173,7 @@ class Endpoint:
                     limiter.charge_bytes(cost_factor * CLIENT_HELLO_BYTES - byte_count)
                 raise
             connection = await self._greet_peer(address, stream, certificate)
-        connection.send_advance()
+        connection.send_advance(ADVANCE_BYTES)
         return connection
 
     async def connect_peer(self, peer: Peer) -> Connection:
@@ -242,12 +252,14 @@ class Endpoint:
         callback = on_connect if self._partition == "none" else lambda: None
         return await self.dial_node(address, None, _BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S, callback)
 
-    async def _connect_stream(self, address: str, credentials: Credentials | None) -> TlsStream:
+    async def _connect_stream(
+        self, address: str, credentials: Credentials | None, hint: str = ""
+    ) -> TlsStream:
         if self._partition == "all":
             raise ConnectionRefusedError("this node is partitioned")
         async with limit_running_time(OPERATION_TIMEOUT_S):
             return await self._streams.connect_stream(
-                address, credentials or self._credentials, self._source_host
+                address, credentials or self._credentials, self._source_host, hint
             )
 
     async def _accept_connections(self, streams: AsyncIterator[tuple[TlsStream, str]]) -> None:
@@ -260,7 +272,7 @@ class Endpoint:
         with contextlib.suppress(OSError):
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S + idle_s):
                 with self._handshakes.track_connection(host):
-                    await self._hold_unpaid_host(stream, host)
+                    is_unpaid = await self._hold_unpaid_host(stream, host)
                     certificate = await _complete_handshake(stream)
                 if self.serve_http and (stream.is_http or not certificate):
                     self.serve_http(stream, host)
@@ -274,13 +286,17 @@ class Endpoint:
                 if connection.peer_protocol_version is None and self.commands and is_member:
                     # Only a node sends a greeting, and has paid for its handshake.
                     self.commands.charge_handshake(connection.identity.key, Source(host, False))
+                elif is_unpaid and is_member and not connection.closed.done():
+                    connection.send_advance(DIAL_BYTES)
 
-    async def _hold_unpaid_host(self, stream: TlsStream, host: str) -> None:
+    async def _hold_unpaid_host(self, stream: TlsStream, host: str) -> bool:
+        if not self.commands:
+            return False
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(stream.close)
-            if self.commands:
-                await self.commands.wait_before_handshake(host, lambda: stream.peek_is_http())
+            is_unpaid = await self.commands.wait_before_handshake(host, stream.peek_client_hello)
             cleanup.pop_all()
+        return is_unpaid
 
     async def _greet_peer(self, address: str, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
         connection = self._open_connection(stream, certificate)

@@ -6,6 +6,7 @@ connection pass tokens to each other, which creates none, and a new process star
 """
 
 import asyncio
+import bisect
 import enum
 import math
 from collections import deque
@@ -13,9 +14,7 @@ from collections.abc import Iterator
 from typing import Final, Protocol
 
 from peermoe.transport.allowance import (
-    ADVANCE_BYTES,
     DIAL_BYTES,
-    EPOCH_SHARE,
     HANDSHAKE_BYTES,
     PROBE_BYTES,
     RECONNECTION_BYTES,
@@ -87,7 +86,7 @@ class ByteLimiter:
         self._refillable: dict[Account, None] = {}
         # The bytes that each peer has requested.
         self._requests: dict[Priority, dict[Account, int]] = {priority: {} for priority in Priority}
-        self._waiters: dict[asyncio.Future[None], tuple[int, int]] = {}
+        self._waiters: dict[asyncio.Future[None], tuple[float, int]] = {}
         self._turn_times: dict[str, float] = {}
         self._timer: asyncio.Handle | None = None
         self._is_dispatch_due = False
@@ -180,18 +179,16 @@ class ByteLimiter:
 
     def open_epoch(self) -> None:
         """Call only for an epoch that `EpochGrants` allows, once a quorum has promised it."""
-        self._add_tokens(EPOCH_SHARE * self._clinic_count * self.allowance.clinic_bytes, is_capped=False)
+        clinic_bytes = self.allowance.shares.epoch * self.allowance.clinic_bytes
+        self._add_tokens(self._clinic_count * clinic_bytes, is_capped=False)
+        # The next restart would lose what stays here.
+        self._distribute_excess(clinic_bytes)
 
     def close_round(self) -> None:
         """The rest of the grant fills the buckets. What they cannot hold expires."""
         self._level += self._round_level
         self._round_level = self._round_capacity = 0.0
-        self._serve_requests(Priority.REFILL, 0)
-        # A bucket that refills within seconds is not worth a frame.
-        accounts = self._list_clinic_accounts() if self.is_refill_slow else []
-        byte_count = int((self._level - self._capacity) / max(len(accounts), 1)) - 2 * WRITE_BYTES
-        for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
-            account.send_tokens(Priority.PAYMENT, byte_count)
+        self._distribute_excess(math.inf)
         self._level = min(self._level, self._capacity)
         self._schedule_dispatch()
 
@@ -206,9 +203,8 @@ class ByteLimiter:
 
     def covers_reconnections(self, count: float, epoch_grant_count: int) -> bool:
         """A bucket that is nearly full covers any number."""
-        byte_count = (
-            count * RECONNECTION_BYTES - epoch_grant_count * EPOCH_SHARE * self.allowance.clinic_bytes
-        )
+        grant_bytes = self.allowance.shares.epoch * self.allowance.clinic_bytes
+        byte_count = count * RECONNECTION_BYTES - epoch_grant_count * grant_bytes
         return self.count_tokens(Priority.CONTROL) >= min(byte_count, 0.9 * self._capacity)
 
     def estimate_wait_s(self) -> float:
@@ -223,6 +219,12 @@ class ByteLimiter:
             if byte_count
             else 0.0
         )
+
+    def compute_dial_wait_s(self) -> int:
+        """Return the whole seconds in which a clinic's refill completes the tokens of a dial."""
+        missing_bytes, now = DIAL_BYTES - self.count_tokens(Priority.CONTROL), self._loop.time()
+        seconds = range(math.ceil(missing_bytes / self.refill_rate))
+        return bisect.bisect(seconds, missing_bytes, key=lambda count: self._count_refill(now, now + count))
 
     def count_spare_tokens(self) -> float:
         """Return what optional work may spend now. It never uses a round's grant."""
@@ -246,7 +248,7 @@ class ByteLimiter:
             self._turn_times[kind] = self._loop.time() + clinic_bytes / (_TURN_SHARE * self.refill_rate)
         return is_due
 
-    async def wait_for_tokens(self, byte_count: int, rank: int = 0) -> None:
+    async def wait_for_tokens(self, byte_count: int, rank: float = 0) -> None:
         """Return once the bucket has `byte_count`, without taking them.
 
         A lower `rank` goes first. With `URGENT_RANK`, the peers are asked for their last tokens.
@@ -285,6 +287,15 @@ class ByteLimiter:
         self._capacity = max(share * allowance.clinic_bytes, DIAL_BYTES + HANDSHAKE_BYTES)
         self._reserve = min(_RESERVE_SHARE * self._capacity, max_reserve)
 
+    def _distribute_excess(self, max_bytes: float) -> None:
+        """Pass what exceeds the capacity to the clinics, with at most `max_bytes` for each connection."""
+        self._serve_requests(Priority.REFILL, 0)
+        # A bucket that refills within seconds is not worth a frame.
+        accounts = self._list_clinic_accounts() if self.is_refill_slow else []
+        byte_count = min((self._level - self._capacity) / max(len(accounts), 1) - 2 * WRITE_BYTES, max_bytes)
+        for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
+            account.send_advance(int(byte_count))
+
     def _list_clinic_accounts(self) -> list["Account"]:
         return [account for account in self._accounts if account.cost_factor == 1]
 
@@ -315,11 +326,15 @@ class ByteLimiter:
     def _refill_tokens(self) -> None:
         if not self.is_clinic:
             return
-        now, previous = self._loop.time(), self._refilled_at
-        byte_count, self._refilled_at = (now - previous) * self.refill_rate, now
-        if previous - self._issued_at < _MAX_CERTIFICATE_AGE_S:
-            byte_count += self._count_certificate_tokens(now) - self._count_certificate_tokens(previous)
+        now = self._loop.time()
+        byte_count, self._refilled_at = self._count_refill(self._refilled_at, now), now
         self._level = max(self._level, min(self._level + byte_count, self._capacity))
+
+    def _count_refill(self, start: float, end: float) -> float:
+        byte_count = (end - start) * self.refill_rate
+        if start - self._issued_at < _MAX_CERTIFICATE_AGE_S:
+            byte_count += self._count_certificate_tokens(end) - self._count_certificate_tokens(start)
+        return byte_count
 
     def _count_certificate_tokens(self, now: float) -> float:
         """They depend only on the time, so all processes of a restart loop share them."""
@@ -391,9 +406,10 @@ class ByteLimiter:
                 account.sender.resume_writing()
                 used_bytes += min(byte_count, available_bytes)
             else:
-                # After bulk data, the bucket has its reserve again.
-                reserve_bytes = (priority == Priority.BULK) * self.is_clinic * self._reserve / 2
-                account.request_tokens(priority, byte_count - available_bytes + reserve_bytes)
+                if priority == Priority.BULK and self.is_clinic:
+                    # For the control frames that follow.
+                    byte_count += int(min(self._reserve / 2, 2 * _MIN_CHUNK_BYTES))
+                account.request_tokens(priority, byte_count - available_bytes)
         return used_bytes
 
     def _serve_requests(self, priority: Priority, kept_bytes: float) -> None:
@@ -534,9 +550,9 @@ class Account:
             self.sender.add_frame(Kind.TOKENS, b"", byte_count, Priority.PAYMENT)
         return has_tokens
 
-    def send_advance(self) -> None:
-        self._limiter.charge_bytes(ADVANCE_BYTES)
-        self.send_tokens(Priority.PAYMENT, ADVANCE_BYTES)
+    def send_advance(self, byte_count: int) -> None:
+        self._limiter.charge_bytes(byte_count)
+        self.send_tokens(Priority.PAYMENT, byte_count)
 
     def count_tokens(self, priority: Priority) -> float:
         limiter, is_backlog = self._limiter, self._queued_bytes > _MAX_CONTROL_BYTES
@@ -573,9 +589,11 @@ class Account:
                 # The peer has paid for this connection's frames, so they go first.
                 limiter._blocked = {self: None} | limiter._blocked
             # Tokens for a waiting sender may exceed the capacity. Only an empty bucket asks for them.
-            limiter._add_tokens(
-                byte_count, is_capped=priority == Priority.REFILL and not limiter._is_forwarding
-            )
+            level = limiter._level + byte_count
+            limiter._add_tokens(byte_count, priority == Priority.REFILL and not limiter._is_forwarding)
+            # A request can be answered long after another source has filled the bucket.
+            if (excess_bytes := int(level - limiter._level)) >= _MIN_CHUNK_BYTES and limiter.is_refill_slow:
+                self.send_tokens(Priority.PAYMENT, excess_bytes)
 
     def _block_sender(self) -> None:
         if self._is_open:

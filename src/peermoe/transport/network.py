@@ -36,9 +36,9 @@ class Network(Protocol):
         """Use the current certificate files for new streams."""
 
     async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None
+        self, address: str, credentials: Credentials, source_host: str | None, hint: str = ""
     ) -> TlsStream:
-        """Raises OSError."""
+        """`hint` replaces the ClientHello's ALPN names. Raises OSError."""
 
     def accept_streams(
         self, address: str, credentials: Credentials, meter: ByteMeter | None
@@ -54,9 +54,11 @@ class TlsNetwork:
         _get_context.cache_clear()
 
     async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None
+        self, address: str, credentials: Credentials, source_host: str | None, hint: str = ""
     ) -> TlsStream:
-        context = _get_context(credentials, is_server=False)
+        context = (_get_context.__wrapped__ if hint else _get_context)(credentials, is_server=False)
+        if hint:
+            context.set_alpn_protocols([hint])
         server_name = split_address(address)[0]
         return TlsStream(await connect_socket(address, source_host), context, server_name=server_name)
 

@@ -15,7 +15,13 @@ from collections.abc import Callable
 from typing import Any
 
 from peermoe.transport.liveness import TICK_S
-from peermoe.transport.meter import ByteMeter, TcpStatistics, is_retransmitting, read_statistics
+from peermoe.transport.meter import (
+    ByteMeter,
+    TcpStatistics,
+    is_established,
+    is_retransmitting,
+    read_statistics,
+)
 from peermoe.transport.tls import HTTP_PROTOCOL
 
 READ_BUFFER_BYTES = 272 << 10
@@ -98,10 +104,12 @@ class TlsStream:
         finally:
             self._loop.remove_reader(self._descriptor)
 
-    async def peek_is_http(self) -> bool:
-        """Return whether the start of the unread ClientHello offers HTTP. Raises OSError."""
+    async def peek_client_hello(self) -> bytes:
+        """Return the part that has arrived, without consuming it. Raises OSError."""
         await self.wait_until_readable()
-        return HTTP_PROTOCOL.encode() in socket.socket.recv(self._socket, MAX_RECORD_BYTES, socket.MSG_PEEK)
+        if not is_established(self._socket):
+            raise ConnectionResetError("the client closed the connection before the handshake")
+        return socket.socket.recv(self._socket, MAX_RECORD_BYTES, socket.MSG_PEEK)
 
     @property
     def is_http(self) -> bool:

@@ -1,5 +1,6 @@
 """Mutual TLS 1.3. The certificate's subject is the node's identity; host names play no part."""
 
+import re
 import ssl
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -12,8 +13,13 @@ from peermoe.errors import InputError
 COORDINATOR_ROLE = "coordinator"
 CLINIC_ROLE = "clinic"
 WITNESS_ROLE = "witness"
-# The ALPN name with which a client selects enrolment at a coordinator. Nodes offer none.
+# The ALPN name with which a client selects enrolment at a coordinator. Nodes do not offer it.
 HTTP_PROTOCOL = "http/1.1"
+# A client also offers this prefix and the start of its key as an ALPN name, which no server selects. Before
+# the handshake, nothing else distinguishes the clients behind one address.
+KEY_HINT_PATTERN = re.compile(rb"key-[0-9a-f]{4}")
+# A new process offers the seconds in which it will have earned the tokens of this handshake.
+WAIT_HINT_FORMAT, WAIT_HINT_PATTERN = "wait-{}s", re.compile(rb"wait-(\d{1,6})s")
 
 
 class Identity(NamedTuple):
@@ -22,6 +28,10 @@ class Identity(NamedTuple):
     name: str
     role: str
     key: str
+
+
+def format_key_hint(key: str) -> str:
+    return f"key-{key[:4]}"
 
 
 def create_context(
@@ -43,7 +53,10 @@ def create_context(
         context.load_cert_chain(certificate_file, key_file)
     except OSError as error:
         raise InputError(f"cannot load {certificate_file}, {key_file} and {ca_file}: {error}") from error
-    if is_server and load_identity(certificate_file).role == COORDINATOR_ROLE:
+    identity = load_identity(certificate_file)
+    if not is_server:
+        context.set_alpn_protocols([format_key_hint(identity.key)])
+    elif identity.role == COORDINATOR_ROLE:
         # A clinic has no certificate when it joins. `Endpoint` gives such a client only HTTP.
         context.verify_mode = ssl.CERT_OPTIONAL
         context.set_alpn_protocols([HTTP_PROTOCOL])

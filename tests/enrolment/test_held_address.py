@@ -7,11 +7,9 @@ import pytest
 from peermoe.cli.node_api import load_node_config
 from peermoe.enrolment.client import connect_coordinator, create_node_context
 from tests.support.deployment import SMALL_MODEL, Deployment
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.long_fault
-@mark_known_bug("A clinic's flood of handshakes delays the other nodes at its IP address")
 def test_flood_of_one_key_delays_no_other_key(tmp_path):
     with Deployment(tmp_path, "--witnesses", 3, *SMALL_MODEL, clinic_count=3) as deployment:
         deployment.start_founders(3)
@@ -21,5 +19,4 @@ def test_flood_of_one_key_delays_no_other_key(tmp_path):
         with contextlib.suppress(OSError):
             for _ in range(1500):
                 connect_coordinator(config.coordinator_addresses[0], context, None).close()
-        with expect_known_bug():
-            deployment.run_command(other_name, "doctor")
+        deployment.run_command(other_name, "doctor")

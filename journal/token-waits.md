@@ -1,0 +1,45 @@
+# Where a small network's tokens went
+
+It amends [byte-limiter.md](byte-limiter.md) and [restart-tokens.md](restart-tokens.md). The testers were models.
+
+## Problem
+
+With the built-in model and hourly rounds, a clinic has 840 kB a round. Three clinics used 1.19 MB of a grant of 1.26 MB, so their buckets held only 6%,
+one run in five had rounds of 45 s, and each restart of a clinic took 57 s. A count of every frame, and the sum of all buckets, showed five causes.
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| Five vectors for three updates: two unmaskers each sent a mask sum beside their update | Without room for a substitute, an unmasker subtracts its own masked update from its answer. The coordinator could compute the same, so it learns nothing new. | 1,186 kB become 820 kB in the first round (calculated). The grant falls from 50% to 38%, and buckets and epochs get 25% instead of 13%. |
+| Tokens were discarded: a request for a refill was answered after another source had filled the bucket | The excess is sent back | Four simulated clinics had 222 kB after a round, and now 329 kB. Nine restarts of the coordinator take 4 s each; the last three took 15, 24 and 108 s. |
+| A clinic asked for half a reserve beyond its upload, from a grant that had no room for it | It asks for 3 kB at most | With low buckets, three clinics no longer lose the shared step |
+| The new weights waited for tokens after their round had closed, and the next round, whose grant would pay, waited for them | The upload ends with the round | No round opened for over 200 s |
+| A restarted clinic earned a whole handshake while the others had full buckets | It earns only the ClientHello, and an ALPN name says when it will have the rest. The coordinator pays, or holds the ClientHello that long. | 57 s become under 15 s (simulated). A restart of all nodes is unchanged. |
+
+Another ALPN name has four digits of the client's key, so a flood of handshakes holds only that key, and not its address. `doctor` leaves its key 24 KiB of credit for a renewal.
+
+## Options not taken
+
+| Option | Reason (calculated) |
+|---|---|
+| 8,192 buckets in an expert | 2.6 times the allowance, but 45% more upload at every clinic of every size of network, and nothing for existing networks. Routed experts would train only half of those weights. |
+| The new weights as a difference from their parent | Only 3.5% of the allowance is certain, for a further kind of blob |
+| Peers add the updates | The coordinator would move one vector, but one clinic would download up to 256, and outbound-only authors need a path to it |
+| A stored bucket, released on a logarithmic scale | Needs a write every few seconds, and yields little after a downtime of half a minute |
+| The coordinator refuses an unpaid ClientHello | The wasted one makes a restart of all nodes take 68 s |
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| The shares were too small | Up to half of each epoch's grant was discarded. Each earlier division of the shares had only moved that loss. |
+| An update fits if its vectors do | The weights and the control frames then lacked their tokens, and the round lost both its grant and its step |
+| The coordinator pays a handshake from its spare tokens | Pollers keep those at zero |
+| Four grants of 3.5% are better than two of 6% | After a restart of all nodes, one did not cover the upgrade's rolling restarts |
+| Each of a process's connections may send an early ClientHello | The second took the tokens that the first had promised |
+
+## What remains
+
+With every bucket at zero, a promotion of five clinics needs 30 kB of messages, which is 72 s of their refill. It took 231 s, because requests for tokens were 42% of its bytes.
+Witnesses that lag by several allowances cannot catch up through the coordinator within one; they would have to copy from each other.
+
+The limiter still has callers, for work that is better skipped than queued: confirmations for pollers, history copies, repair and the shared sample. A queue cannot make that choice.
