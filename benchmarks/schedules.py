@@ -19,7 +19,10 @@ from tests.deterministic.domain_schedule import run_domain_schedule
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import EXPOSING_SEEDS, MUTATIONS, apply_mutation
 from tests.deterministic.operator_schedule import run_operator_schedule
+from tests.deterministic.replacement_schedule import ReplacementSchedule
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, VARIANTS, run_system_schedule
+
+_KINDS = ("ledger", "system", "operator", "replacement", "domains")
 
 Outcome = tuple[int, Counter[str], str | None]
 
@@ -36,6 +39,8 @@ def run_schedule(
                 counts = run_domain_schedule(seed)
             elif kind == "operator":
                 counts = run_operator_schedule(seed)
+            elif kind == "replacement":
+                counts = run_operator_schedule(seed, ReplacementSchedule)
             else:
                 counts = sum(
                     (run_system_schedule(seed, fault_names, name) for name in variants), Counter[str]()
@@ -85,6 +90,9 @@ def main() -> None:
     parser.add_argument("--ledger", type=int, default=0, help="the number of ledger schedules")
     parser.add_argument("--system", type=int, default=0, help="the number of whole-system schedules")
     parser.add_argument("--operator", type=int, default=0, help="the number of those with operator commands")
+    parser.add_argument(
+        "--replacement", type=int, default=0, help="the number of those that replace the model"
+    )
     parser.add_argument("--domains", type=int, default=0, help="the number of those that lose whole domains")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument(
@@ -102,8 +110,8 @@ def main() -> None:
         "--mutations", nargs="+", choices=["all", *MUTATIONS], help="bugs to introduce in turn"
     )
     arguments = parser.parse_args()
-    if not (arguments.ledger or arguments.system or arguments.operator or arguments.domains):
-        parser.error("give --ledger, --system, --operator or --domains")
+    if not any(getattr(arguments, kind) for kind in _KINDS):
+        parser.error(f"give one of --{', --'.join(_KINDS)}")
     if os.environ.get("PYTHONHASHSEED") != "0":
         # The product iterates over sets of names, whose order is part of a schedule.
         os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
@@ -111,7 +119,7 @@ def main() -> None:
     runs = (
         [(MUTATIONS[name].kind, name) for name in mutations]
         if mutations
-        else [("ledger", None), ("system", None), ("operator", None), ("domains", None)]
+        else [(kind, None) for kind in _KINDS]
     )
     is_passed = True
     for kind, mutation in runs:

@@ -21,6 +21,8 @@ def _list_retained(schedule):
             if merge_count > schedule.genesis.retained_versions:
                 break
             retained.append(version)
+            if getattr(version, "replaces_model", False):
+                break
             if isinstance(version, records.VersionRolledBack):
                 initial_digest = schedule.genesis.initial_digests[version.expert]
                 merge_count += version.digest != (chain[index - 1].digest if index else initial_digest)
@@ -43,6 +45,7 @@ class ReleaseModel:
         # name -> the heads' records by lineage, and the lineages by (clinic, expert)
         self.releases = {}
         self._heads, self._assignments = {}, {}
+        self._has_conversions = False
 
     def apply_record(self, record):
         match record:
@@ -54,8 +57,26 @@ class ReleaseModel:
                 self._assignments |= {(clinic, record.expert): record.lineage for clinic in record.clinics}
             case records.ReleaseCreated():
                 self.releases[record.name] = dict(self._heads), dict(self._assignments)
+                if self._has_conversions:
+                    self._share_equal_weights(record)
+            case records.ModelReplaced():
+                self._has_conversions = True
             case records.ReleaseDeleted():
                 del self.releases[record.name]
+
+    def _share_equal_weights(self, record):
+        """A conversion stores equal weights in another blob. All releases then keep one of the two."""
+        all_heads = [heads for heads, _ in self.releases.values()]
+        for head in self._heads.values():
+            entries = [
+                (heads, lineage)
+                for heads in all_heads
+                for lineage, other in heads.items()
+                if (other.expert, other.digest) == (head.expert, head.digest)
+            ]
+            kept = entries[0][0][entries[0][1]] if head.digest in record.kept_digests else head
+            for heads, lineage in entries:
+                heads[lineage] = kept
 
 
 def list_required_digests(schedule):

@@ -117,6 +117,7 @@ class Clinic(Node):
             link=LinkConfig(uplink_mbps=world.random.choice((10, 100, 1000))),
             # Every expert in memory, one of them, or none.
             expert_memory_mb=world.random.choice((3000, 1.4, 0.3)) * expert_mb,
+            prediction_process=False,
             witness=witness and create_credentials("witness", witness),
         )
         super().__init__(world, name, config, genesis)

@@ -73,10 +73,13 @@ class Settings:
 class OperatorSchedule(SystemSchedule):
     """It inherits the faults and the rules of `SystemSchedule`, but none of its settings."""
 
+    settings_type, oracle_type = Settings, OperatorOracle
+    commands_type, predictions_type = OperatorCommands, PredictionClient
+
     def __init__(self, seed, directory):
         self.directory, self.world = directory, World(seed)
         self.random = self.world.random
-        self.settings = settings = Settings(self.random)
+        self.settings = settings = self.settings_type(self.random)
         self.variant = Variant(is_low_rank=settings.encoding == "lowrank")
         # That of 64 experts of 20 MB.
         clinic_bytes = 256e6 if settings.interval_s == HOUR_S else 1e7
@@ -94,7 +97,7 @@ class OperatorSchedule(SystemSchedule):
             digest: bytes(layout.get_layout(expert).build_file(model.create_initial_weights(expert)))
             for expert, digest in self.genesis.initial_digests.items()
         }
-        self.oracle = OperatorOracle(self.genesis, self.clinics, self.blobs, rounds, lambda: self.world.now)
+        self.oracle = self.oracle_type(self.genesis, self.clinics, self.blobs, rounds, lambda: self.world.now)
         self.oracle.on_record = self._check_record
         period_s = rounds.interval_s + 2 * (rounds.deadline_s or 30)
         traffic = server_bytes.ServerTraffic(self, clinic_bytes * settings.clinic_count, period_s)
@@ -104,8 +107,8 @@ class OperatorSchedule(SystemSchedule):
             node.observer = self.observer
         self.trace, self._submissions = [str(vars(settings))], []
         self._active_clinic = self._active_coordinator = self._loss = None
-        self._commands, self._tokens = OperatorCommands(self), TokenClient(self)
-        self._predictions = PredictionClient(self)
+        self._commands, self._tokens = self.commands_type(self), TokenClient(self)
+        self._predictions = self.predictions_type(self)
         self._client = Process(self.world, "client")
         # task -> the name of its command
         self._running_commands = {}
@@ -341,9 +344,9 @@ class OperatorSchedule(SystemSchedule):
         self._client.kill()
 
 
-def run_operator_schedule(seed: int) -> Counter[str]:
+def run_operator_schedule(seed: int, schedule_type: type = OperatorSchedule) -> Counter[str]:
     """Return event counts. Any exception is a violation."""
-    with run_nodes(seed, lambda directory: OperatorSchedule(seed, directory)) as schedule:
+    with run_nodes(seed, lambda directory: schedule_type(seed, directory)) as schedule:
         try:
             schedule.run_faults()
             schedule.check_liveness()

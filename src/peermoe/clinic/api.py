@@ -116,8 +116,9 @@ class ClinicApi:
 
     def _handle_model_change(self) -> None:
         node, self._has_new_model = self._node, True
-        self._predictor.note_count += self._process.read_counts()[0] if self._process else 0
-        node.tasks.start_task(self.server.set_accepting(True))
+        if self._process:
+            self._predictor.note_count += self._process.read_counts()[0]
+            node.tasks.start_task(self.server.set_accepting(True))
         has_process = has_prediction_process(node.config, node.context.genesis.model)
         self._process = PredictionProcess(node, self.server, None) if has_process else None
 

@@ -71,7 +71,11 @@ class Author:
                 submission = Submission(copy.declaration, pin, Priority.BACKLOG, is_fsynced=True)
                 if copy.declaration.masking:
                     shape = get_masked_shape(self._context.codec, pin.expert)
-                    submission.holder_keys = MaskedBlob(data, shape).list_holder_keys()
+                    try:
+                        submission.holder_keys = MaskedBlob(data, shape).list_holder_keys()
+                    except ValueError:
+                        # It is for another model. The coordinator releases it once its base has expired.
+                        continue
                 self._add_submission(submission, _Blob(_create_offer(submission, data), copy.seeds))
 
     def submit_contribution(

@@ -143,4 +143,6 @@ class ModelPreparation:
         converted, _, digest, _ = packages.advance_version(
             expert, packages.create_initial_package(expert), total, (), False
         )
-        return digest, converted
+        # Releases of both models share the blob of unchanged weights, so it must depend on neither.
+        is_unchanged = digest == compute_digest(old_weights)
+        return (digest, old_weights) if is_unchanged else (digest, converted)

@@ -43,7 +43,7 @@ def promote_release(
         )
     renumbered = {
         clinic: promotion
-        for clinic in sorted(enrolled.union(index.adoptions).difference(clinics))
+        for clinic in sorted(enrolled.union(index.adoptions, index.by_clinic).difference(clinics))
         if clinics and (promotion := index.get_promotion(clinic)) and promotion.release == name
     }
     record = ReleasePromoted(

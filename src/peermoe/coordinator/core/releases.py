@@ -72,6 +72,9 @@ def append_release(context: Context, name: str, wall_time: float, *, is_daily: b
     for lineage, chain in state.lineages.items():
         head = state.get_head(lineage)
         earlier = state.releases.find_version(chain.expert, head.digest)
+        # Only its own model decodes a package, but every model reads a converted head's weights file.
+        if earlier and earlier.package_digest and not head.package_digest and state.genesis.earlier_models:
+            continue
         if earlier and earlier.list_blobs().keys() != head.list_blobs().keys():
             has_copy = context.holdings.find_digest_holders(chain.expert, earlier.blob_digest)
             is_unreported = any(
