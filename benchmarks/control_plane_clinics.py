@@ -137,29 +137,32 @@ class SimulatedClinic:
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         for message in self._link.receive_frame(connection, body):
-            match message:
-                case control.Assignment() | control.Receipt() | control.Holders() | control.Refusal():
-                    self._step_author(message)
-                case control.Release():
+            self.handle_message(message)
+
+    def handle_message(self, message: control.CoordinatorMessage) -> None:
+        match message:
+            case control.Assignment() | control.Receipt() | control.Holders() | control.Refusal():
+                self._step_author(message)
+            case control.Release():
+                for pin in message.pins:
+                    self._pins.pop(pin, None)
+            case control.Heads():
+                self._download_heads(message.heads)
+            case control.RoundOpen():
+                self._send_intent(message)
+            case control.Merge():
+                self._loop.call_later(_MERGE_S, self._finish_merge, message.plan)
+            case control.Replicate():
+                for peer in message.candidates[: message.holder_count]:
                     for pin in message.pins:
-                        self._pins.pop(pin, None)
-                case control.Heads():
-                    self._download_heads(message.heads)
-                case control.RoundOpen():
-                    self._send_intent(message)
-                case control.Merge():
-                    self._loop.call_later(_MERGE_S, self._finish_merge, message.plan)
-                case control.Replicate():
-                    for peer in message.candidates[: message.holder_count]:
-                        for pin in message.pins:
-                            self._store_pin(peer.name, pin, 0)
-                case control.SendShare():
-                    self._store_pin(message.recipient.name, message.pin, get_share_seeds(message.share_index))
-                case control.RoundClosing():
-                    finished = control.Finished(message.round, None, 0, 0, 0, 0, MatchReport())
-                    self._link.send_message(finished, 0.0)
-                case control.Welcome():
-                    self._resume_session(message)
+                        self._store_pin(peer.name, pin, 0)
+            case control.SendShare():
+                self._store_pin(message.recipient.name, message.pin, get_share_seeds(message.share_index))
+            case control.RoundClosing():
+                finished = control.Finished(message.round, None, 0, 0, 0, 0, MatchReport())
+                self._link.send_message(finished, 0.0)
+            case control.Welcome():
+                self._resume_session(message)
 
     def _describe_pin(self, pin: Pin) -> control.Held:
         if not pin.clinic:
@@ -279,7 +282,12 @@ class SimulatedClinic:
             self._unreported = {}
 
 
-async def run_clinics(setup: Setup, driver_index: int, wait_for_drivers: Callable[[], object]) -> None:
+async def run_clinics(
+    setup: Setup,
+    driver_index: int,
+    wait_for_drivers: Callable[[], object],
+    clinic_type: type[SimulatedClinic] = SimulatedClinic,
+) -> None:
     """An upload is one line, with the holder's name and the pin, to the driver that runs the holder."""
     tasks, clinics = TaskOwner(), dict[str, SimulatedClinic]()
 
@@ -304,7 +312,7 @@ async def run_clinics(setup: Setup, driver_index: int, wait_for_drivers: Callabl
             if setup.get_driver_index(name) == driver_index:
                 round_upload_s = setup.spread_s * slowest_mbps / link.uplink_mbps
                 upload_s = round_upload_s / setup.genesis.model.experts_per_round
-                clinics[name] = SimulatedClinic(name, setup, upload_s, store_pin, tasks)
+                clinics[name] = clinic_type(name, setup, upload_s, store_pin, tasks)
         await tasks.stopped
 
 

@@ -139,6 +139,17 @@ def test_clinics_of_one_release_share_its_version_and_keep_their_models(is_defau
     assert index.find_unadopted_promotion(fetching, expected.version)
 
 
+def test_revoked_clinic_that_has_not_adopted_its_release_gets_the_new_version():
+    driver = Driver()
+    context, index = driver.machine._context, driver.view.state.promotions
+    revoked, named = sorted(context.fleet.members)[:2]
+    releases.create_release(context, "v1", 0.0)
+    promotions.promote_release(context, "v1", [revoked])
+    context.outbox.append_record(NodeRevoked(name=revoked, role="clinic", keys=(), reason="revoked"))
+    promotions.promote_release(context, "v1", [named])
+    assert index.get_promotion(revoked) == index.get_promotion(named)
+
+
 def test_disconnected_clinic_is_not_shown_with_a_renumbered_version():
     driver = Driver()
     context, index = driver.machine._context, driver.view.state.promotions

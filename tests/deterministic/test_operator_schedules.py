@@ -13,6 +13,12 @@ def test_first_operator_schedules_keep_the_promises():
     assert result["counts"]["latest_predictions"] > 0
 
 
+def test_first_schedules_that_replace_the_model_keep_the_promises():
+    (result,) = run_schedules("--replacement 2")
+    assert not result["failures"], next(iter(result["failures"].values()))
+    assert result["counts"]["model_replaced"] > 0
+
+
 @pytest.mark.exhaustive
 def test_seed_determines_an_operator_schedule():
     first, second = (run_schedules("--operator 2 --first-seed 3")[0] for _ in range(2))

@@ -165,7 +165,8 @@ def _change_model(
     if is_dry_run:
         return
     answer = _post_request(find_api, "/v1/models", {"model": model, "replaced_model_id": current.model_id})
-    release = answer["previous_release"] or "NAME"
+    # A repeated request does not learn the name.
+    release = answer["previous_release"] or "before-model-change-N, the last in `peermoe release`"
     typer.echo(
         "The model is changed. A clinic with an approved release serves that until the next promotion.\n"
         f"To undo it: peermoe rollback --release {release}"

@@ -59,7 +59,7 @@ class PromotionPolicy:
         is_trial = name != index.default.release and name in index.list_releases()
         due_at = releases[name].created_at + max(config.interval_s, 2 * config.trial_s * is_trial)
         if is_trial and self._has_trial_ended(state, name, now):
-            await self._promote_release(name, ())
+            await self._promote_release(name, (), now)
         elif now >= due_at and state.round_number > releases[name].round and not is_trial:
             self._send_event(events.ReleaseRequested(f"{_PREFIX}{state.round_number}"), "the schedule")
             for old_name in sorted(set(names[:-_KEPT_COUNT]) - index.list_releases()):
@@ -67,7 +67,7 @@ class PromotionPolicy:
         elif now >= due_at and is_trial:
             self._end_trial(state, f"a first clinic has not adopted {name}")
         elif name not in (*index.list_releases(), *index.replaced, self._refused_release):
-            await self._promote_release(name, config.first_clinics)
+            await self._promote_release(name, config.first_clinics, now)
 
     def _has_trial_ended(self, state: LedgerState, name: str, now: float) -> bool:
         started_at = max(state.releases.by_name[name].created_at, self._trial_started_at)
@@ -75,7 +75,7 @@ class PromotionPolicy:
         is_adopted = all(adoption and adoption.promotion.release == name for adoption in adoptions)
         return is_adopted and now >= started_at + self._config.trial_s
 
-    async def _promote_release(self, name: str, clinics: Sequence[str]) -> None:
+    async def _promote_release(self, name: str, clinics: Sequence[str], now: float) -> None:
         """Every clinic compares it, before the trial and again after it. Empty `clinics` means all."""
         view = self._service.get_core().view
         index = view.state.promotions
@@ -100,7 +100,7 @@ class PromotionPolicy:
         else:
             stage = "before" if clinics else "after"
             self._send_event(events.PromotionRequested(name, clinics), f"it is no worse {stage} the trial")
-            self._trial_started_at = time.time()
+            self._trial_started_at = now
 
     def _end_trial(self, state: LedgerState, reason: str) -> None:
         index = state.promotions

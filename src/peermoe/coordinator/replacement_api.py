@@ -89,13 +89,13 @@ class ReplacementApi:
         try:
             async with self._lock, asyncio.timeout(REPLACEMENT_TIMEOUT_S):
                 release = await self._record_replacement(request, body, conversions)
+                await self._service.wait_for_commit()
         except TimeoutError:
             raise RefusalError(
                 "replacement_blocked", "a round or a conversion has not ended in time"
             ) from None
         finally:
             await conversions.cancel_tasks()
-        await self._service.wait_for_commit()
         return create_json_response({"previous_release": release})
 
     def _check_model(self, model: ModelDescription) -> None:

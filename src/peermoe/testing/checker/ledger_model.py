@@ -324,6 +324,10 @@ class LedgerModel:
 
     def _roll_back_version(self, record: Record) -> None:
         version = self._append_version(record)
+        if record.get("replaces_model") and not record["release"]:
+            # Converted weights start a new ancestry.
+            version.parent = None
+            return
         version.restored = self.versions[version.expert].get(record["restored_version"])
         if version.restored is None or version.restored.digest != version.digest:
             self._reject_record(

@@ -1,0 +1,98 @@
+"""The scheduled promotion, on the real core and with clinics whose comparisons the test decides."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from peermoe.config import PromotionConfig, RoundConfig
+from peermoe.coordinator.core import events
+from peermoe.coordinator.promotion_policy import PromotionPolicy
+from peermoe.errors import RefusalError
+from peermoe.ledger.records import RoundClosed, RoundOpened
+from peermoe.model.evaluation import PairedCounts
+from peermoe.protocol.control import AdoptPromotion
+from tests.coordinator.test_machine import Driver
+
+INTERVAL_S, TRIAL_S = 1000, 100
+
+
+class Fleet:
+    def __init__(self):
+        self.driver = driver = Driver(RoundConfig(limit=0))
+        self.state, self.counts = driver.view.state, PairedCounts()
+        self.names = sorted(self.state.list_clinics())
+        self.connections = dict.fromkeys(self.names, self)
+        self.restart_policy()
+        driver.send_event(events.ReleaseRequested("first"))
+        driver.send_event(events.PromotionRequested("first", ()))
+        self.close_round()
+
+    def restart_policy(self):
+        service = SimpleNamespace(get_core=lambda: self.driver, get_connections=lambda: self.connections)
+        config = PromotionConfig(interval_s=INTERVAL_S, trial_s=TRIAL_S, first_clinics=self.names[:1])
+        self._policy = PromotionPolicy(service, config)
+
+    async def call_peer(self, *_):
+        if self.counts is None:
+            raise RefusalError("no_test_notes", "")
+        return self.counts
+
+    def close_round(self):
+        number = self.state.round_number + 1
+        self.state.apply_record(RoundOpened(round=number, opened_at=0, run="", training=True))
+        self.state.apply_record(RoundClosed(round=number))
+
+    async def advance_time(self, duration_s, adopts=True):
+        """Return the releases that are promoted for the first and the last clinic, without their numbers."""
+        self.driver.now += duration_s
+        for _ in range(3):
+            self.driver.send_event(events.Tick())
+            await self._policy.advance_schedule(self.driver.now)
+            for name in self.names if adopts else ():
+                version = self.state.promotions.get_promotion(name).version
+                self.driver.send_messages(name, AdoptPromotion(version, "fit"))
+        promotions = map(self.state.promotions.get_promotion, (self.names[0], self.names[-1]))
+        return [promotion.release.partition("-")[0] for promotion in promotions]
+
+
+async def test_passing_release_reaches_all_clinics_after_its_trial_and_a_takeover():
+    fleet = Fleet()
+    assert await fleet.advance_time(INTERVAL_S - 1) == ["first", "first"]
+    assert await fleet.advance_time(1) == ["scheduled", "first"]
+    fleet.restart_policy()
+    assert await fleet.advance_time(TRIAL_S - 1) == ["scheduled", "first"]
+    assert await fleet.advance_time(1) == ["scheduled", "scheduled"]
+    for _ in range(10):
+        fleet.close_round()
+        await fleet.advance_time(INTERVAL_S)
+        await fleet.advance_time(TRIAL_S)
+    assert len(fleet.state.releases.by_name) == 6
+    assert fleet.state.promotions.default.release == f"scheduled-{fleet.state.round_number}"
+
+
+@pytest.mark.parametrize("counts", [PairedCounts(20, 0, 0, 0), None])
+@pytest.mark.parametrize("is_after_trial", [False, True])
+async def test_worse_or_uncompared_release_is_served_nowhere(counts, is_after_trial):
+    fleet = Fleet()
+    if is_after_trial:
+        assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
+    fleet.counts = counts
+    assert await fleet.advance_time(TRIAL_S if is_after_trial else INTERVAL_S) == ["first", "first"]
+    fleet.counts = PairedCounts()
+    assert await fleet.advance_time(TRIAL_S) == ["first", "first"]
+
+
+async def test_release_that_no_first_clinic_adopts_goes_no_further():
+    fleet = Fleet()
+    await fleet.advance_time(INTERVAL_S, adopts=False)
+    assert await fleet.advance_time(TRIAL_S, adopts=False) == ["scheduled", "first"]
+    assert await fleet.advance_time(INTERVAL_S, adopts=False) == ["first", "first"]
+
+
+@pytest.mark.parametrize(("release", "index"), [("first", 0), ("manual", -1)])
+async def test_policy_never_undoes_an_operators_promotion(release, index):
+    fleet = Fleet()
+    fleet.driver.send_event(events.ReleaseRequested("manual"))
+    assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
+    fleet.driver.send_event(events.PromotionRequested(release, [fleet.names[index]]))
+    assert (await fleet.advance_time(TRIAL_S))[index] == release
