@@ -46,6 +46,8 @@ def test_factored_tensors_predict_and_train_as_the_weights_through_snapshots_and
         np.testing.assert_allclose(*results, rtol=1e-3, atol=1e-3)
         head = chains.advance_expert(store, 0)
 
+    assert not list(tmp_path.iterdir()) and list(store.unsaved_experts) == [0]
+    store.save_expert(0)
     store = chains.open_store(tmp_path, RESIDENT_COUNT)
     assert chains.install_head(store, head) == 0
     assert compute_digest(store.get_served(0).weights) == head.digest

@@ -37,6 +37,8 @@ _SMALL_MODEL_SHARE, _PACKAGE_SHARE = 0.1, 0.75
 _KEPT_LINEAGE_COUNT = 3
 # A package is written after this many changes of its snapshot, which a restart or a rollback may repeat.
 _WRITE_INTERVAL = 6
+# The event loop installs a package up to this size, and its file is written after the round.
+_MAX_DEFERRED_BYTES = 512 << 10
 
 
 class _Replica(NamedTuple):
@@ -94,7 +96,7 @@ class WeightStore:
         self._replicas: dict[int, _Replica] = {}
         # expert -> lineage -> package
         self._kept: dict[int, dict[int, Package]] = {expert: {} for expert in self._files}
-        self._pinned = {expert: weakref.WeakSet[Package]() for expert in self._files}
+        self._pinned = {expert: weakref.WeakValueDictionary[int, Package]() for expert in self._files}
 
     def get_stored_versions(self) -> dict[int, int]:
         return {expert: files.get_version() for expert, files in self._files.items()}
@@ -122,10 +124,12 @@ class WeightStore:
 
     def is_in_memory(self, update: Update) -> bool:
         """Whether `install_update` is quick and needs no file."""
-        replica = self._replicas.get(update.head.expert)
-        return bool(
-            replica and self._is_small(update.head.expert) and update.base in (None, replica.package.id)
-        )
+        if not (replica := self._replicas.get(update.head.expert)):
+            return False
+        if self._is_small(update.head.expert):
+            return update.base in (None, replica.package.id)
+        is_package = update.base is None and bool(update.head.package_digest) and not update.is_prefetch
+        return is_package and update.size <= min(_MAX_DEFERRED_BYTES, self._max_resident_bytes)
 
     def find_expert(self, digest: str) -> int | None:
         """Return an expert for which `read_blob` may find the package or step with `digest`."""
@@ -157,10 +161,10 @@ class WeightStore:
         """
         head, expert = update.head, update.head.expert
         if self.is_in_memory(update):
-            return self._set_package(update, self._derive_package(update, blobs))
+            return self._set_package(update, self._derive_package(update, blobs), is_deferred=True)
         with self._loader.locks[expert]:
             package = self._derive_package(update, blobs)
-            served = self._set_package(update, package)
+            served = self._set_package(update, package, is_deferred=self._is_small(expert))
             if not self._is_small(expert):
                 self._write_files(package, head.version, update, blobs)
             return served
@@ -265,7 +269,7 @@ class WeightStore:
             raise RefusalError("step_rejected", f"{subject} is rejected: {error}") from None
         return Package(expert, expected, Entry(content))
 
-    def _set_package(self, update: Update, package: Package) -> ServedVersion:
+    def _set_package(self, update: Update, package: Package, is_deferred: bool) -> ServedVersion:
         head, expert, previous = update.head, package.expert, self._replicas.get(package.expert)
         if previous and previous.package.id == package.id:
             # Trainers use the identity of the tensors as a cache key.
@@ -288,9 +292,10 @@ class WeightStore:
             return served
         self._replicas[expert] = _Replica(package, served)
         if previous and previous.package is not package:
-            self._keep_package(previous.served.lineage, previous.package)
+            if self._is_small(expert) or self._files[expert].list_chain(previous.package.id):
+                self._keep_package(previous.served.lineage, previous.package)
             self._release_memory(previous.package)
-        if self._is_small(expert) and not self._loader.is_initial(package):
+        if is_deferred and not self._loader.is_initial(package):
             self.unsaved_experts[expert] = None
         return served
 
@@ -347,7 +352,8 @@ class WeightStore:
                 self._loader.cache_entry(expert, package.id.blob_digest, entry)
         kept = self._kept[expert].items()
         self._kept[expert] = {key: other for key, other in kept if other.entry or files.list_chain(other.id)}
-        pinned = [other.id for other in self._pinned[expert]]
+        # `valuerefs` is atomic, and the event loop may be installing a package.
+        pinned = [other.id for reference in self._pinned[expert].valuerefs() if (other := reference())]
         pinned += [saved[expert] for saved in (self._saved_packages, self._next_packages) if expert in saved]
         files.delete_unused([other.id for other in self._list_kept(expert)], pinned, step_count)
 
@@ -358,7 +364,7 @@ class WeightStore:
             weights = self._loader.load_weights(package).content
             generation = read_generation(package.entry.content)
             return lambda: weights, VersionTensors(layout.view_tensors(weights), generation)
-        self._pinned[package.expert].add(package)
+        self._pinned[package.expert][id(package)] = package
         tensors = LazyTensors(layout.shapes, partial(self._loader.load_tensors, package))
         return lambda: self._loader.load_weights(package).content, tensors
 
