@@ -3,6 +3,7 @@
 import functools
 import re
 import zlib
+from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import compress, count
@@ -208,9 +209,20 @@ def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
 
 
 def _create_slash_test(content: bytes) -> Callable[[int], bool]:
-    """A slash without spaces is no token. Few chunks need the tokens' offsets, so they are found lazily."""
+    """A slash without spaces is no token. Few notes need the tokens' offsets, so they are found lazily."""
     list_offsets = functools.cache(lambda: [match.start() for match in _TOKEN_PATTERN.finditer(content)])
     return lambda index: content.endswith(b"/", 0, list_offsets()[index])
+
+
+def _create_chunk_slash_test(contents: Sequence[bytes], tokens: Sequence[bytes]) -> Callable[[int], bool]:
+    list_starts = functools.cache(lambda: list(compress(count(), map(_SEPARATOR.__eq__, tokens))))
+    get_note_test = functools.cache(lambda row: _create_slash_test(contents[row]))
+
+    def is_after_slash(index: int) -> bool:
+        row = bisect_right(list_starts(), index) - 1
+        return get_note_test(row)(index - list_starts()[row])
+
+    return is_after_slash
 
 
 def _encode_text(text: str) -> bytes:
@@ -345,14 +357,14 @@ def _is_never_a_phrase(first: bytes, second: bytes) -> bool:
 
 
 def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
-    content = b"".join(map(_encode_text, texts))
-    tokens = _TOKEN_PATTERN.findall(content)
+    contents = list(map(_encode_text, texts))
+    tokens = _TOKEN_PATTERN.findall(b"".join(contents))
     hashes = _hash_tokens(tokens)
     polarities = np.zeros(len(tokens), np.uint8)
     if options.negation:
         is_cue = _CUE_HASHES.take(np.searchsorted(_CUE_HASHES, hashes), mode="clip") == hashes
         cue_indices = np.flatnonzero(is_cue).tolist()
-        is_after_slash = _create_slash_test(content)
+        is_after_slash = _create_chunk_slash_test(contents, tokens)
         flags = compute_polarities(tokens, cue_indices, is_after_slash)
         _mark_uncertain_findings(tokens, hashes, cue_indices, flags, is_after_slash)
         polarities = np.frombuffer(flags, np.uint8)
