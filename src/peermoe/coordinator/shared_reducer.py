@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 AggregatorFactory = Callable[[ModelSpec], SharedAggregator]
 
 _LOAD_ATTEMPTS = 3
+# A larger sample follows the experts' merges, from which its downloads would take the coordinator's core.
+_MAX_CONCURRENT_SAMPLE_SIZE = 64
 
 
 class _MaskedUpdate(NamedTuple):
@@ -77,12 +79,26 @@ class SharedReducer:
         self._updates: dict[str, _MaskedUpdate | None] = {}
         # The tokens for this round's updates and mask sums, as of the first offer.
         self._available_bytes = 0.0
+        self._deferred_offers: list[events.CollectSharedUpdate] = []
         self._sample_size: int | None = 0
         self._set_sample_size(None)
         core.on_shared_update = self._collect_update
 
+    def _is_deferred(self) -> bool:
+        """A round that waits for its deadline leaves the shared step as much time as it has taken."""
+        view, now = self._view, asyncio.get_running_loop().time()
+        if len(view.shared_sample) <= _MAX_CONCURRENT_SAMPLE_SIZE or not (current := view.get_round()):
+            return False
+        return (
+            view.get_progress().phase in ("saving", "merging")
+            and now + current.elapsed_s < current.seal_deadline
+        )
+
     def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
         clinic, offer = effect.clinic, effect.offer
+        if self._is_deferred():
+            self._deferred_offers.append(effect)
+            return
         # An offer in a frame that was then refused is delivered after its session has closed.
         if clinic in self._updates or clinic not in self._sessions:
             return
@@ -133,7 +149,7 @@ class SharedReducer:
             elif self._base_version < 0 and self._has_tokens_for_load():
                 # The round's grant pays for the next round's load.
                 await self._load_head()
-            self._updates = {}
+            self._updates, self._deferred_offers = {}, []
             self._core.send_event(events.SharedStepEnded())
             round_number += 1
 
@@ -239,6 +255,9 @@ class SharedReducer:
 
     async def _merge_updates(self, round_number: int) -> None:
         view, parent, parent_version = self._view, self._cache.weights, self._base_version
+        await self._changed.wait_until(lambda: not self._is_deferred())
+        while self._deferred_offers and not self._is_deferred():
+            self._collect_update(self._deferred_offers.pop(0))
         await self._collect_updates()
         updates = {
             name: update
