@@ -1,11 +1,22 @@
-"""Measures one clinic's CPU time and bytes with the transformer, with and without bfloat16."""
+"""Measures one large clinic's CPU time, latency and bytes with the transformer, on one core.
+
+For a processor with only AVX2, set ONEDNN_MAX_CPU_ISA=AVX2 MKL_ENABLE_INSTRUCTIONS=AVX2
+ATEN_CPU_CAPABILITY=avx2, and pass --options '{"bfloat16": false}'.
+"""
 
 import argparse
+import itertools
 import json
+import os
 import statistics
+import sys
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
+
+import numpy as np
 
 from benchmarks.quality.federated import create_network
 from benchmarks.real_notes import read_dataset
@@ -15,23 +26,26 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.masking.contribution import get_blob_size
 from peermoe.model.deltas import find_bases
 from peermoe.model.factors import FactoredMatrix, Factors
+from peermoe.model.hub import configure_hub_client
 from peermoe.model.registry import create_spec, load_model
+from peermoe.runtime.process import configure_allocator
 from peermoe.simulation import exact
 from peermoe.simulation.network import Settings
 
 # Enough for the gate to be fitted, and for the first routed experts to be merged.
-_WARMUP_ROUND_COUNT = 5
-_REPEAT_COUNT = 5
+_WARMUP_ROUND_COUNT = 6
+_REPEAT_COUNT = 3
+_BATCH_LENGTH = 512
+_REQUEST_COUNT = 150
+_REQUEST_GAP_S = 0.03
+# The default encoder in float32.
+_ONNX_REPOSITORY, _ONNX_BATCH_LENGTH = "Xenova/all-MiniLM-L6-v2", 16
 
 
-def measure_cpu_seconds(function: Callable[[int], object]) -> list[float]:
-    """Return the median and the maximum. `function` gets a round number."""
-    durations = []
-    for index in range(_REPEAT_COUNT):
-        start_time = time.process_time()
-        function(_WARMUP_ROUND_COUNT + 1 + index)
-        durations.append(time.process_time() - start_time)
-    return [round(statistics.median(durations), 4), round(max(durations), 4)]
+def measure_cpu_seconds(function: Callable[[], object]) -> float:
+    start_time = time.process_time()
+    function()
+    return time.process_time() - start_time
 
 
 def factor_expert(network, expert: int, tensors: dict) -> dict:
@@ -43,52 +57,116 @@ def factor_expert(network, expert: int, tensors: dict) -> dict:
     return factored
 
 
-def measure_clinic(network, clinic, labels, uses_bfloat16: bool) -> dict:
-    spec = create_spec("transformer", labels, options={"bfloat16": uses_bfloat16})
-    trainer, shared = load_model(spec).create_trainer(clinic.name), network.shared
-    experts = {
-        expert: factor_expert(network, expert, tensors)
-        for expert, tensors in network.export_experts().items()
-    }
-    trainer.set_notes(clinic.train_texts, clinic.train_labels.tolist())
+class Site:
+    """A trainer whose general expert alternates between two consecutive versions."""
 
-    def train_experts(round_number: int, selection: slice) -> list:
-        selected = sorted(trainer.select_experts(round_number, shared))[selection]
-        return list(trainer.train_experts(round_number, shared, selected, experts.get))
+    def __init__(self, spec, clinic, shared: dict, experts: dict, generals: list[dict]) -> None:
+        self.trainer, self.shared, self.experts = (
+            load_model(spec).create_trainer(clinic.name),
+            shared,
+            experts,
+        )
+        self.notes = self.trainer.prepare_notes(clinic.train_texts, clinic.train_labels.tolist())
+        self.notes.adopt_notes()
+        self.generals = itertools.cycle(generals)
 
-    def predict_text(index: int) -> None:
-        trainer.predict_batch(trainer.route_texts([clinic.train_texts[index]], shared), shared, experts)
+    def train_experts(self, round_number: int, selection: slice = slice(None)) -> list:
+        selected = sorted(self.trainer.select_experts(round_number, self.shared))[selection]
+        return list(self.trainer.train_experts(round_number, self.shared, selected, self.experts.get))
 
-    # The first call of each function fills the cache of activations, and the second reads it.
-    functions = {
-        "uncached_general_s": lambda number: train_experts(number, slice(1)),
-        "general_s": lambda number: train_experts(number, slice(1)),
-        "uncached_routed_s": lambda number: train_experts(number, slice(1, None)),
-        "routed_s": lambda number: train_experts(number, slice(1, None)),
-        "personal_fit_s": lambda number: trainer.personalise_model(number, shared, experts.get),
-        "prediction_s": predict_text,
-    }
-    result = {name: measure_cpu_seconds(function) for name, function in functions.items()}
-    updates, codec = train_experts(_WARMUP_ROUND_COUNT + 1, slice(None)), UpdateCodec(spec, DEFAULT_ENCODING)
-    return result | {
-        "note_counts": [update.example_count for update in updates],
-        "masked_bytes": [get_blob_size(get_masked_shape(codec, update.expert)) for update in updates],
-    }
+    def fit_next_version(self, round_number: int) -> None:
+        self.experts[0] = dict(next(self.generals))
+        self.trainer.personalise_model(round_number, self.shared, self.experts.get)
+
+    def predict_texts(self, texts: list[str]) -> None:
+        self.trainer.predict_batch(self.trainer.route_texts(texts, self.shared), self.shared, self.experts)
+
+    def measure_round(self, number: int) -> dict[str, float]:
+        phases = {
+            "precomputation_s": lambda: list(
+                self.notes.precompute_round(number, self.shared, self.experts.get)
+            ),
+            "general_s": lambda: self.train_experts(number, slice(1)),
+            "cohort_and_routed_s": lambda: self.train_experts(number, slice(1, None)),
+            "personal_fit_s": lambda: self.fit_next_version(number),
+        }
+        return {name: measure_cpu_seconds(function) for name, function in phases.items()}
+
+    def measure_latency(self, texts: list[str], is_training: bool) -> list[float]:
+        """Return the median and the 99th percentile in milliseconds."""
+        is_finished, latencies = threading.Event(), []
+
+        def train_repeatedly() -> None:
+            while is_training and not is_finished.is_set():
+                self.train_experts(_WARMUP_ROUND_COUNT + 1, slice(1))
+
+        (thread := threading.Thread(target=train_repeatedly)).start()
+        for text in texts[:_REQUEST_COUNT]:
+            requested_at = time.perf_counter() + _REQUEST_GAP_S
+            time.sleep(_REQUEST_GAP_S)
+            self.predict_texts([text])
+            latencies.append(time.perf_counter() - requested_at)
+        is_finished.set()
+        thread.join()
+        return (1000 * np.percentile(latencies, [50, 99])).round(1).tolist()
+
+
+def measure_onnx_runtime(texts: list[str]) -> float:
+    """Return the CPU seconds of the encoder alone, in batches of similar length."""
+    import onnxruntime
+    from huggingface_hub import hf_hub_download
+    from tokenizers import Tokenizer
+
+    (options := onnxruntime.SessionOptions()).intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(hf_hub_download(_ONNX_REPOSITORY, "onnx/model.onnx"), options)
+    (tokenizer := Tokenizer.from_file(hf_hub_download(_ONNX_REPOSITORY, "tokenizer.json"))).enable_padding()
+
+    def encode_texts() -> None:
+        ordered = sorted(texts, key=lambda text: len(tokenizer.encode(text)))
+        for start in range(0, len(ordered), _ONNX_BATCH_LENGTH):
+            batch = tokenizer.encode_batch(ordered[start : start + _ONNX_BATCH_LENGTH])
+            fields = {"input_ids": "ids", "attention_mask": "attention_mask", "token_type_ids": "type_ids"}
+            session.run(None, {name: [getattr(row, key) for row in batch] for name, key in fields.items()})
+
+    return min(measure_cpu_seconds(encode_texts) for _ in range(2))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.transformer_cost", description=__doc__)
     parser.add_argument("data", type=Path, help="a data directory, whose largest clinic is measured")
-    dataset = read_dataset(parser.parse_args().data)
+    parser.add_argument("--options", type=json.loads, default={}, help="the model's options, as JSON")
+    arguments = parser.parse_args()
+    configure_hub_client()
+    dataset = read_dataset(arguments.data)
     clinics = sorted(dataset.clinics, key=lambda clinic: -len(clinic.train_texts))[:3]
-    network = create_network(
-        create_spec("transformer", dataset.labels), clinics, "usage", Settings(exact.ENCODING)
-    )
+    spec = create_spec("transformer", dataset.labels, options=arguments.options)
+    network, generals = create_network(spec, clinics, "usage", Settings(exact.ENCODING, thread_count=3)), []
     for _ in range(_WARMUP_ROUND_COUNT):
         network.run_round(fits_personal_parts=False)
-    for uses_bfloat16 in (True, False):
-        result = measure_clinic(network, clinics[0], dataset.labels, uses_bfloat16)
-        print(json.dumps({"bfloat16": uses_bfloat16, **result}), flush=True)
+        generals.append(factor_expert(network, 0, network.export_experts()[0]))
+    experts = {e: factor_expert(network, e, tensors) for e, tensors in network.export_experts().items()}
+
+    # As in a clinic's process.
+    configure_allocator()
+    sys.setswitchinterval(0.0005)
+    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+    site, durations = Site(spec, clinics[0], network.shared, experts, generals[-2:]), defaultdict(list)
+    for index in range(1 + _REPEAT_COUNT):
+        for name, duration in site.measure_round(_WARMUP_ROUND_COUNT + index).items():
+            durations[name] += [duration] if index else []
+    result: dict = {name: round(statistics.median(values), 3) for name, values in durations.items()}
+    texts = clinics[0].train_texts[:_BATCH_LENGTH]
+    batch_s = min(measure_cpu_seconds(lambda: site.predict_texts(texts)) for _ in range(2))
+    updates, codec = site.train_experts(_WARMUP_ROUND_COUNT + 1), UpdateCodec(spec, DEFAULT_ENCODING)
+    result |= {
+        "idle_latency_ms": site.measure_latency(texts, False),
+        "training_latency_ms": site.measure_latency(texts, True),
+        "notes_per_s": round(len(texts) / batch_s),
+        "onnx_runtime_notes_per_s": round(len(texts) / measure_onnx_runtime(texts)),
+        "example_counts": [update.example_count for update in updates],
+        "masked_bytes": sum(get_blob_size(get_masked_shape(codec, update.expert)) for update in updates),
+    }
+    print(json.dumps(result))
 
 
 if __name__ == "__main__":

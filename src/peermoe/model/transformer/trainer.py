@@ -54,7 +54,7 @@ from peermoe.progress import ProgressCallback, ignore_progress
 _ROUNDS_PER_PASS: Final = 8
 _MIN_GENERAL_NOTE_COUNT: Final = 16
 # Over all routed experts of a round.
-_MAX_ROUTED_NOTE_COUNT: Final = 64
+_MAX_ROUTED_NOTE_COUNT: Final = 32
 _MAX_COHORT_NOTE_COUNT: Final = 64
 _MAX_PERSONAL_NOTE_COUNT: Final = 512
 # For the term model, the signatures and the shared update, none of which runs the encoder.
@@ -109,6 +109,8 @@ def _split_texts(texts: Sequence[str]) -> list[Sequence[str]]:
 
 
 class TransformerTrainer(SamplingTrainer):
+    scoring_step_length = 16
+
     def __init__(self, spec: ModelSpec, clinic: str, composer: WeightComposer) -> None:
         self._spec, self._clinic, self._composer = spec, clinic, composer
         self._options = options = read_options(spec)
