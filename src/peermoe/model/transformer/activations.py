@@ -6,8 +6,8 @@ from typing import Final
 
 from peermoe.model.transformer.encoder import Encoder, Windows
 
-# About 6,500 notes of 25 tokens with MiniLM. A clinic with more encodes the others again when it needs them.
-_MAX_CACHE_BYTES: Final = 128 << 20
+# About 3,200 notes of 25 tokens with MiniLM. A clinic with more encodes the others again when it needs them.
+_MAX_CACHE_BYTES: Final = 64 << 20
 
 
 class ActivationCache:

@@ -55,7 +55,6 @@ _ROUNDS_PER_PASS: Final = 8
 _MIN_GENERAL_NOTE_COUNT: Final = 16
 # Over all routed experts of a round.
 _MAX_ROUTED_NOTE_COUNT: Final = 32
-_MAX_COHORT_NOTE_COUNT: Final = 64
 _MAX_PERSONAL_NOTE_COUNT: Final = 512
 # For the term model, the signatures and the shared update, none of which runs the encoder.
 _MAX_TERM_NOTE_COUNT: Final = 1024
@@ -148,14 +147,11 @@ class TransformerTrainer(SamplingTrainer):
         """Only what a round does not train is computed: the lower layers' output, and the heads' inputs."""
         (successor := self.copy_trainer()).adopt_sample(notes)
         selected = successor._list_rows(round_number, shared, successor.select_experts(round_number, shared))
-        general, head_rows = load_expert(GENERAL_EXPERT), [self._select_personal_rows(notes)]
-        for expert, rows in selected.items():
-            if expert in list_common_experts(shared)[1:]:
-                head_rows.append(rows)
-            for texts in _split_texts(notes.select_texts(rows)):
-                yield
-                self._activations.load_states(texts)
-        texts = notes.select_texts(np.unique(np.concatenate(head_rows)))
+        rows = [r for expert, r in selected.items() if expert not in list_common_experts(shared)[1:]]
+        for part in _split_texts([text for expert_rows in rows for text in notes.select_texts(expert_rows)]):
+            yield
+            self._activations.load_states(part)
+        general, texts = load_expert(GENERAL_EXPERT), notes.select_texts(self._select_personal_rows(notes))
         for part in _split_texts(self._features.list_inexact_texts(texts, general)):
             yield
             self._features.compute_features(part, general)
@@ -193,12 +189,16 @@ class TransformerTrainer(SamplingTrainer):
         is_trained = self._get_training_mask(parsed, shared)
         if expert != GENERAL_EXPERT:
             is_trained = is_trained & ~parsed.is_held_out
-        if expert in list_common_experts(shared):
+        if expert in list_common_experts(shared)[1:]:
+            # The personal fit has cached their features.
+            rows = self._select_personal_rows(notes)
+            is_trained = ~parsed.is_held_out[rows]
+            return np.extract(is_trained & (is_trained.sum() >= min_count), rows)
+        if expert == GENERAL_EXPERT:
             rows = self._create_generator("order").permutation(parsed.count)
             rows = rows[is_trained[rows]]
             count = max(len(rows) // _ROUNDS_PER_PASS, _MIN_GENERAL_NOTE_COUNT)
-            max_count = _MAX_COHORT_NOTE_COUNT if expert else self._options.max_training_note_count
-            count = len(notes.limit_rows(rows, min(count, max_count), min_count))
+            count = len(notes.limit_rows(rows, min(count, self._options.max_training_note_count), min_count))
             return np.roll(rows, -round_number * count)[: count * (len(rows) >= min_count)]
         rows = np.flatnonzero(is_trained)
         rows = self._create_generator(round_number, "rows", expert).permutation(rows)
@@ -252,11 +252,13 @@ class TransformerTrainer(SamplingTrainer):
         bias = personal.fit_bias(term_logits, labels[term_rows])
         feature_mean = shared[initial_head.FEATURE_MEAN]
         for expert, rows in selected.items():
-            generator = self._create_generator(round_number, expert)
-            states, design = self._load_states(notes, rows), create_design(routed_notes, rows, shared)
+            generator, design = (
+                self._create_generator(round_number, expert),
+                create_design(routed_notes, rows, shared),
+            )
             if expert == GENERAL_EXPERT:
                 head, offsets = forward.compose_encoder_head(design, shared, general)
-                examples = Examples(states, labels[rows], offsets, head, feature_mean)
+                examples = Examples(self._load_states(notes, rows), labels[rows], offsets, head, feature_mean)
                 delta = self._training.train_general(round_number, shared, general, examples, generator)
                 delta[TERM_WEIGHTS] = compute_term_delta(
                     term_design, labels[term_rows], general[TERM_WEIGHTS], shared
@@ -268,7 +270,9 @@ class TransformerTrainer(SamplingTrainer):
                 )
             else:
                 head, offsets = forward.compose_head(design, shared, load_expert, expert)
-                examples = Examples(states, labels[rows], offsets + bias, head, feature_mean)
+                examples = Examples(
+                    self._load_states(notes, rows), labels[rows], offsets + bias, head, feature_mean
+                )
                 delta = self._training.train_routed(expert, general, load_expert(expert), examples, generator)
             yield ExpertUpdate(expert, delta, max(1, round(weight * len(rows))))
 
