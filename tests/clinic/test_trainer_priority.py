@@ -27,5 +27,6 @@ async def test_urgent_job_has_a_higher_cpu_priority_but_never_overlaps_another_j
         training.run_trainer(run_first_job), training.run_trainer(run_second_job, is_urgent=True)
     )
     assert not has_overlapped
-    assert urgent_niceness == os.getpriority(os.PRIO_PROCESS, 0)
-    assert background_niceness == min(urgent_niceness + 10, 19)
+    loop_niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    assert urgent_niceness == min(loop_niceness + 4, 19)
+    assert background_niceness == min(loop_niceness + 10, 19)

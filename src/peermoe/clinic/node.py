@@ -77,7 +77,7 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
 )
 
 # Saves wait for the checks of uploads. Merges yield to a round's training.
-_WORKER_NICENESS, _MERGE_NICENESS = 2, 8
+_WORKER_NICENESS, _MERGE_NICENESS = 5, 8
 _CACHED_EXPERT_COUNT = 3
 _MIN_CACHE_BYTES = 8 << 20
 # The clinic joins without its notes if reading them makes no progress for this long.

@@ -18,7 +18,7 @@ from peermoe.model.protocol import SHARED, SharedUpdate, Tensors
 from peermoe.model.registry import create_aggregator
 from peermoe.protocol.control import MaskSum, SharedOffer, SumMasks, Withdraw
 
-_NICENESS = 5
+_NICENESS = 7
 
 
 class SharedUpdates:

@@ -42,9 +42,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# Merges wait for their last author, so a round's experts are trained ahead of this clinic's merges. A thread
+# Merges wait for their last author, so a round's training precedes them, but no single prediction. A thread
 # cannot lower its niceness again, so the trainer has one thread for each priority, and uses one at a time.
-_URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 10
+_URGENT_NICENESS, _BACKGROUND_NICENESS = 4, 10
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
 

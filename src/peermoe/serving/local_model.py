@@ -23,7 +23,7 @@ from peermoe.serving.updates import Update
 from peermoe.serving.versions import ServedVersion, StoredVersion
 from peermoe.serving.weights import WeightStore
 
-_WORKER_NICENESS, _BACKGROUND_NICENESS = 2, 10
+_WORKER_NICENESS, _BACKGROUND_NICENESS = 5, 10
 # How long a reader waits for the downloads that follow a rollback.
 _ROLLBACK_TIMEOUT_S = 10.0
 _MAX_REQUESTED_VERSION_COUNT = 4096

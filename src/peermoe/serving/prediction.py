@@ -25,6 +25,8 @@ _COST_LIMITS = (8 << 10, 32 << 10, 128 << 10)
 _MAX_BATCH_COST = 192 << 10
 # One request may wait for a cold expert while others pass it.
 _INTERACTIVE_THREAD_COUNT = 3
+# Just above that of a round's training.
+_BULK_NICENESS = 5
 
 
 @contextlib.contextmanager
@@ -50,7 +52,7 @@ class Predictor:
         self._workers = [
             environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT),
             *(
-                environment.create_worker("bulk-predictor", 1, index + 1)
+                environment.create_worker("bulk-predictor", 1, _BULK_NICENESS + index)
                 for index in range(len(_COST_LIMITS))
             ),
         ]
