@@ -5,7 +5,7 @@ It amends [byte-limiter.md](byte-limiter.md) and [restart-tokens.md](restart-tok
 ## Problem
 
 With the built-in model and hourly rounds, a clinic has 840 kB a round. Three clinics used 1.19 MB of a grant of 1.26 MB, so their buckets held only 6%,
-one run in five had rounds of 45 s, and each restart of a clinic took 57 s. A count of every frame, and the sum of all buckets, showed five causes.
+one run in five had rounds of 45 s, and each restart of a clinic took 57 s. A count of every frame, and the sum of all buckets, showed six causes.
 
 | Cause | Change | Its own effect |
 |---|---|---|
@@ -14,6 +14,7 @@ one run in five had rounds of 45 s, and each restart of a clinic took 57 s. A co
 | A clinic asked for half a reserve beyond its upload, from a grant that had no room for it | It asks for 3 kB at most | With low buckets, three clinics no longer lose the shared step |
 | The new weights waited for tokens after their round had closed, and the next round, whose grant would pay, waited for them | The upload ends with the round | No round opened for over 200 s |
 | A restarted clinic earned a whole handshake while the others had full buckets | It earns only the ClientHello, and an ALPN name says when it will have the rest. The coordinator pays, or holds the ClientHello that long. | 57 s become under 15 s (simulated). A restart of all nodes is unchanged. |
+| A stopped process discarded its bucket, and the others keep half of their reserves | It passes its tokens on | The rolling restarts of the upgrade from the first release took 1, 1, 20, 20, 38, 35 and over 60 s, and now 3 s each |
 
 Another ALPN name has four digits of the client's key, so a flood of handshakes holds only that key, and not its address. `doctor` leaves its key 24 KiB of credit for a renewal.
 

@@ -92,7 +92,7 @@ def measure_wipe_loop(
                 current_images = node.stop_process()
                 node.start_process(images.get(node, current_images), 0.05)
             restarted_at = world.now
-            timeout_s = 3 if len(durations_s) < FAST_RESTART_COUNT else 170
+            timeout_s = 3 if len(durations_s) < FAST_RESTART_COUNT else 70
             while world.now < min(restarted_at + timeout_s, ends_at) and not find_active(network):
                 world.run_until(world.now + 0.05)
             durations_s.append(world.now - restarted_at)

@@ -70,7 +70,7 @@ def test_clinics_reconnect_after_restarts_that_follow_a_flood_of_requests():
         flood_with_deltas(network)
         for index in range(8):
             restart_node(network, find_active(network))
-            wait_for_clinics(network, 10 if index < 3 else RESTART_TIMEOUT_S)
+            wait_for_clinics(network, 10 if index < 5 else RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 
 

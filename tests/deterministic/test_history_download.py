@@ -40,7 +40,7 @@ def open_network_with_stale_deltas(follows_flood):
 
 def test_history_download_leaves_tokens_for_a_valid_delta_after_stale_ones():
     with open_network_with_stale_deltas(follows_flood=False) as (network, counter, clinic):
-        assert save_valid_delta(network, clinic, RESTART_TIMEOUT_S) == "saved"
+        assert save_valid_delta(network, clinic) == "saved"
         for _ in range(3):
             network.run_round()
             network.advance_time(10)

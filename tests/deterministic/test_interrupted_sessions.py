@@ -57,7 +57,7 @@ def test_clinic_that_is_killed_in_a_takeover_rejoins(network):
     find_active(network).stop_process()
     wait_for_hello(network, holder)
     restart_node(network, holder)
-    wait_for_clinics(network, RESTART_TIMEOUT_S)
+    wait_for_clinics(network, 30)
 
 
 def test_witness_host_that_restarts_twice_in_an_outage_completes_the_majority(network):

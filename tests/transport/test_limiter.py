@@ -90,6 +90,17 @@ async def test_grant_pays_for_a_download_at_once_and_expires_at_the_close(tmp_pa
         assert sum(levels) <= 0.15 * ALLOWANCE_BYTES
 
 
+async def test_stopping_clinic_passes_its_tokens_to_the_coordinator(tmp_path):
+    async with open_link(tmp_path) as (clinic, coordinator, _):
+        for end, level in ((clinic, 10_000), (coordinator, 0)):
+            end.limiter.set_period(1e9)
+            end.limiter.charge_bytes(end.limiter.count_tokens(Priority.CONTROL) - level)
+        clinic.endpoint.close()
+        await coordinator.connection.closed
+        assert 8_000 < coordinator.limiter.count_tokens(Priority.CONTROL) < 12_001
+        assert clinic.limiter.count_tokens(Priority.CONTROL) < 1000
+
+
 async def test_download_may_use_the_whole_grant(tmp_path):
     async with open_link(tmp_path) as (clinic, coordinator, _):
         clinic.limiter.set_period(1e9)

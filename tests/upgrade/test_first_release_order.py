@@ -9,23 +9,13 @@ from peermoe.cli.node_api import create_api, load_node_config
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import PEERMOE, send_request, wait_until
 from tests.support.deployment import Deployment
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 from tests.upgrade.test_upgrade_order import BODY
-
-SMALL_NETWORK_BUG = mark_known_bug(
-    "A small network needs minutes after its tokens run out", is_intermittent=True
-)
 
 
 @pytest.mark.long_fault
-@pytest.mark.parametrize(
-    "model_options", [("--expert-size", "1MB"), pytest.param((), marks=SMALL_NETWORK_BUG)]
-)
-def test_clinics_predict_throughout_the_upgrade_from_the_first_release(
-    extract_commit, tmp_path, monkeypatch, model_options
-):
+def test_clinics_predict_throughout_the_upgrade_from_the_first_release(extract_commit, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(extract_commit("a601946") / "src"))
-    arguments = ("--witnesses", 3, "--minimum-clinics", 7, "--round-interval", 0, *model_options)
+    arguments = ("--witnesses", 3, "--minimum-clinics", 7, "--round-interval", 0)
     with Deployment(tmp_path, *arguments, clinic_count=7) as deployment:
         names = deployment.clinic_names
         deployment.start_founders(3)
@@ -66,15 +56,12 @@ def test_clinics_predict_throughout_the_upgrade_from_the_first_release(
             deployment.start_node(name, "--api-port", ports[name])
             check_predictions(name)
         deployment.start_coordinator()
-        # With the default model each restart waits for about a minute, and the first one shows the bug.
-        for name in names if model_options else names[:1]:
+        for name in names:
             token = create_api(load_node_config(deployment.get_config_file(name))).token
             url = f"http://127.0.0.1:{ports[name]}"
-            with expect_known_bug():
-                wait_until(lambda u=url, t=token: send_request(u, t, "GET", "/readyz").status == 200, 120)
-                deployment.stop_node(name)
-                deployment.stop_node(f"serve-{name}")
-                deployment.start_node(name)
-                deployment.wait_for_prediction(name, BODY)
+            wait_until(lambda u=url, t=token: send_request(u, t, "GET", "/readyz").status == 200, 120)
+            deployment.stop_node(name)
+            deployment.stop_node(f"serve-{name}")
+            deployment.start_node(name)
             check_predictions(name)
         deployment.run_command(COORDINATOR, "audit")

@@ -47,7 +47,7 @@ def start_prediction_process(network, name):
     wait_until(lambda: "answers the API" in network.read_log(name), TIMEOUT_S, "the prediction process")
 
 
-@register_schedule(hourly_row_count=2048)
+@register_schedule()
 def wipe_every_disk_after_promotion(network):
     """The release leaves the retention window, and outlives every disk, a rollback and a restart of all."""
     create_release(network, "first")

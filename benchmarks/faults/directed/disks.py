@@ -131,7 +131,7 @@ def rejoin_replaced_coordinator_with_old_disk(network):
     network.wait_for_catch_up(clinic)
 
 
-@register_schedule(hourly_row_count=2048)
+@register_schedule()
 def kill_every_node(network):
     """All nodes crash at once, twice. The second time, both coordinators and one holder lose their disks."""
     for wiped in ([], [*network.coordinator_names, network.get_head(0)["holders"][0]]):

@@ -76,12 +76,8 @@ class Network(LocalCluster):
         is_hourly=False,
         is_flat=False,
         uplinks_mbps=(),
-        hourly_row_count=None,
     ):
         """With `is_hourly`, rounds open only within `open_rounds`, so most faults hit an idle network."""
-        if is_hourly and hourly_row_count:
-            # The loss of every process or disk uses up a smaller model's tokens, which is a known issue.
-            row_count = hourly_row_count
         self.interval_s, self.row_count = interval_s, row_count
         self.expert_shape = (row_count * model.COLUMN_COUNT,) if is_flat else (row_count, model.COLUMN_COUNT)
         self.is_hourly = is_hourly or not self.has_short_rounds

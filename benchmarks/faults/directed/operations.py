@@ -51,7 +51,7 @@ def roll_back_with_pending_contributions(network):
         roll_back_model(network, round=network.get_status()["round"] - 1)
 
 
-@register_schedule(hourly_row_count=2048)
+@register_schedule()
 def roll_back_after_wiping_all_holders(network):
     """A release outside the retention window, and a retained round, outlive every clinic's disk."""
     network.commit_version(network.outbound_names[0], 17)

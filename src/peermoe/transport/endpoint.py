@@ -213,6 +213,8 @@ class Endpoint:
         return self._closed_peer_bytes + sum(map(_get_peer_bytes, self.connections))
 
     def close(self) -> None:
+        if self.link.limiter:
+            self.link.limiter.release_tokens()
         for connection in list(self.connections):
             connection.abort()
 

@@ -182,15 +182,19 @@ class ByteLimiter:
         clinic_bytes = self.allowance.shares.epoch * self.allowance.clinic_bytes
         self._add_tokens(self._clinic_count * clinic_bytes, is_capped=False)
         # The next restart would lose what stays here.
-        self._distribute_excess(clinic_bytes)
+        self._distribute_tokens(self._capacity, clinic_bytes)
 
     def close_round(self) -> None:
         """The rest of the grant fills the buckets. What they cannot hold expires."""
         self._level += self._round_level
         self._round_level = self._round_capacity = 0.0
-        self._distribute_excess(math.inf)
+        self._distribute_tokens(self._capacity)
         self._level = min(self._level, self._capacity)
         self._schedule_dispatch()
+
+    def release_tokens(self) -> None:
+        """Call before the process stops. Its peers then pay for its successor's connections."""
+        self._distribute_tokens(0)
 
     def count_tokens(self, priority: Priority) -> float:
         """Return what traffic of `priority` may spend now. The result may be negative."""
@@ -287,12 +291,12 @@ class ByteLimiter:
         self._capacity = max(share * allowance.clinic_bytes, DIAL_BYTES + HANDSHAKE_BYTES)
         self._reserve = min(_RESERVE_SHARE * self._capacity, max_reserve)
 
-    def _distribute_excess(self, max_bytes: float) -> None:
-        """Pass what exceeds the capacity to the clinics, with at most `max_bytes` for each connection."""
+    def _distribute_tokens(self, kept_bytes: float, max_bytes: float = math.inf) -> None:
+        """Pass all but `kept_bytes` to the peers, with at most `max_bytes` for each connection."""
         self._serve_requests(Priority.REFILL, 0)
         # A bucket that refills within seconds is not worth a frame.
         accounts = self._list_clinic_accounts() if self.is_refill_slow else []
-        byte_count = min((self._level - self._capacity) / max(len(accounts), 1) - 2 * WRITE_BYTES, max_bytes)
+        byte_count = min((self._level - kept_bytes) / max(len(accounts), 1) - 2 * WRITE_BYTES, max_bytes)
         for account in accounts if byte_count >= _MIN_CHUNK_BYTES else ():
             account.send_advance(int(byte_count))
 
