@@ -17,6 +17,8 @@ DEFERRAL_S: Final = 2.5
 OPERATION_TIMEOUT_S: Final = 10.0
 # The limit for a whole HTTP request, which may include a connection, a write and a commit.
 HTTP_TIMEOUT_S: Final = 3 * OPERATION_TIMEOUT_S
+# A clinic dials an unreachable peer at least this often.
+MAX_PEER_REDIAL_S: Final = 30.0
 # Timers do not follow a clock that is set or a machine that is suspended, so no sleep is longer.
 MAX_SLEEP_S: Final = 3600.0
 

@@ -1,8 +1,10 @@
 """What a fault may add to an hourly round, on the virtual clock."""
 
+import dataclasses
+
 import pytest
 
-from peermoe.data.links import Link
+from peermoe.data.links import Link, assign_links
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import FAULTS, open_network
 from tests.support.sweeps import mark_exhaustive
@@ -35,6 +37,29 @@ def test_substitute_of_the_same_domain_takes_over_without_new_masks():
         faulty = network.run_round(*FAULTS["idle-holder-paused"])
     assert faulty.p99_s < usual.p99_s + 0.5
     assert faulty.inclusion == 1
+
+
+@pytest.mark.parametrize(("outage_s", "return_delay_s"), [(5, 0.0), (20, 0.1)])
+def test_returning_domain_delays_no_round_and_is_not_taken_for_cut_off(outage_s, return_delay_s):
+    def restart_domain(_):
+        for name in names:
+            network.clinics[name].start_process(network.clinics[name].stop_process())
+        return names
+
+    links = assign_links("reference", 12, 3)
+    links = [dataclasses.replace(link, domain=f"domain-{index % 3}") for index, link in enumerate(links)]
+    with open_network(3, len(links), 6, links=links) as network:
+        usual, isolated_names = network.run_round(), set()
+        names = [name for name, node in network.clinics.items() if node.config.domain == "domain-2"]
+        network.inject_faults = lambda: isolated_names.update(network.get_context().fleet.isolated_names)
+        rounds = [network.run_round(*FAULTS["domain-killed"])]
+        network.advance_time(outage_s)
+        rounds.append(network.run_round(restart_domain, return_delay_s))
+        network.advance_time(10)
+        # The late work of the returned clinics replaces some of their training.
+        rounds.append(network.run_round(lambda _: names))
+    assert all(item.closed_s < usual.closed_s + 1.5 and item.inclusion == 1 for item in rounds), rounds
+    assert not isolated_names
 
 
 def test_slow_clinic_loses_its_roles_and_delays_no_other_clinic_until_it_recovers():

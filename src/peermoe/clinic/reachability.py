@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from peermoe.blobs.messages import Fetch, Priority
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.coordinator_link import CoordinatorLink
-from peermoe.durations import DEFERRAL_S, STALL_S
+from peermoe.durations import DEFERRAL_S, MAX_PEER_REDIAL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.protocol.control import MAX_UNREACHABLE_COUNT, PeersReached, Unreachable
 from peermoe.runtime.tasks import TaskOwner
@@ -16,7 +16,6 @@ from peermoe.transport.endpoint import Endpoint, Peer
 
 # A restart or a short pause of the peer ends before this many further attempts have failed.
 _CONFIRMATION_COUNT = 2
-_MAX_REDIAL_DELAY_S = 30.0
 
 
 async def probe_peers(endpoint: Endpoint, peers: Iterable[Peer]) -> PeersReached:
@@ -64,7 +63,7 @@ class ReachabilityReporter:
     async def _redial_peer(self, peer: Peer) -> None:
         """A peer without roles gets no other traffic that would show its return."""
         for attempt_count in itertools.count(1):
-            await asyncio.sleep(min(STALL_S * max(attempt_count - 1, 1), _MAX_REDIAL_DELAY_S))
+            await asyncio.sleep(min(STALL_S * max(attempt_count - 1, 1), MAX_PEER_REDIAL_S))
             with contextlib.suppress(ConnectionError):
                 if not (await self._endpoint.connect_peer(peer)).lease.is_stalled:
                     self._forget_peer(peer.name)

@@ -150,7 +150,9 @@ class RoundDriver:
                 return training.score_versions(job.expert, job.versions)
 
     def _start_uploads(self, job: core.TrainExperts) -> None:
-        model, followed = self._model, sorted(self._core.followed.difference(job.experts))
+        # A selected expert that the opening omits may merge this clinic's earlier work.
+        followed = sorted(self._core.followed.union(job.selection.example_counts).difference(job.experts))
+        model = self._model
         model.set_priorities([*job.experts, *followed], job.selection.next_experts)
         uploads = {
             expert: (model.heads[expert].version, _get_priority(job, expert)) for expert in job.experts

@@ -30,6 +30,8 @@ class Member:
     is_live: bool = False
     is_leaving: bool = False
     absent_since: float = 0.0
+    # Until then, peers may still report it as unreachable because of its last absence.
+    redialled_at: float = 0.0
     # The last round in which it saved a contribution.
     saved_round: int = 0
     # The clinic was live, but had saved nothing when the straggler timer of a round expired.
@@ -126,6 +128,8 @@ class Fleet:
             name: peers for name, peers in self.unreachable_peers.items() if peers and self.is_live(name)
         }
         inbound = set(filter(self.is_live, self.inbound_names)) if reports else set()
+        returned = {name for name in inbound if self.now < self.members[name].redialled_at}
+        reports = {name: tuple(set(peers) - returned) for name, peers in reports.items()}
         self.isolated_names = find_isolated_clinics(reports, inbound)
 
     def is_reachable(self, name: str) -> bool:

@@ -21,7 +21,7 @@ from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
-from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
+from peermoe.durations import MAX_PEER_REDIAL_S, OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.losses import Evidence, find_loss
 from peermoe.ledger.records import (
@@ -340,6 +340,8 @@ class CoordinatorMachine:
         self._context.holdings.unchecked_clinics.add(name)
         if is_live:
             self._fleet.absent_names.discard(name)
+            if absence_s > STALL_S:
+                member.redialled_at = self._fleet.now + min(absence_s, MAX_PEER_REDIAL_S) + 2 * STALL_S
             self._context.placement.add_peer(name)
             self._scheduler.record_return(name, min(absence_s, OPERATION_TIMEOUT_S))
             if self._scheduler.round:

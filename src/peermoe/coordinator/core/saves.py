@@ -146,6 +146,9 @@ class SaveTracker:
             fleet.domains.record_availability()
             keepers = list_live_keepers(fleet, reports, author)
             if not survives_one_failure(fleet, keepers):
+                if len(masking.key_holders) < SHARE_COUNT and self._lacks_shares(pin, declaration):
+                    # It was masked while a domain was missing, which has returned.
+                    self._send_holders(pin, message)
                 return
             holders = choose_masked_holders(fleet, keepers, author)
         else:
@@ -233,9 +236,9 @@ class SaveTracker:
         )
 
     def _lacks_shares(self, pin: Pin, declaration: Declaration) -> bool:
-        """Whether a holder has failed whose share, in its failure domain, no substitute can replace."""
+        """Whether its live key holders lack a share or a failure domain that the save needs."""
         fleet, names = self._context.fleet, declaration.masking.key_holders if declaration.masking else ()
-        if fleet.absent_names.isdisjoint(names):
+        if not names or (len(names) >= SHARE_COUNT and fleet.absent_names.isdisjoint(names)):
             return False
         keepers = {
             name: get_share_seeds(index % SHARE_COUNT)
