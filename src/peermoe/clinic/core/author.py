@@ -306,7 +306,7 @@ class AuthorCore:
         self._resumed_experts = set()
         if (advance := self._advance_assignment) and advance.round == event.round_number:
             # Another assignment follows only if this one does not hold for all selected experts.
-            decided = (advance.holders.keys() & event.uploads.keys()).difference(advance.undecided_experts)
+            decided = advance.holders.keys() - set(advance.undecided_experts)
             holders = {expert: advance.holders[expert] for expert in sorted(decided)}
             undecided = sorted(event.uploads.keys() - decided)
             self._assignment = Assignment(advance.round, holders, undecided_experts=undecided)
