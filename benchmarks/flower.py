@@ -1,82 +1,87 @@
-"""Times Flower's full-model FedAvg and peermoe alternately, on emulated links. Neither side trains.
+"""Times peermoe's transformer, or Flower's FedAvg of the same layers, until a test accuracy on real notes.
 
-    python3 -m venv build/flower && build/flower/bin/pip install flwr==1.42.0
-    python -m benchmarks.flower --python build/flower/bin/python
+    pip install '.[benchmarks,transformer]' flwr==1.42.0
+    python -m benchmarks.flower flower DATA
+    python -m benchmarks.flower peermoe DATA
 
-A Flower round is one download, one upload and the aggregation. A peermoe round is its round time p99.
+Both have the same emulated links, and every clinic trains in its own process. The time is the sum of the
+rounds, between which each clinic's personalised model is scored.
 """
 
 import argparse
 import json
-import statistics
 import subprocess
 import sys
 import tempfile
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
-import msgspec
-
-from benchmarks.star_sites import create_parser, create_sites
-from peermoe.cli.options import parse_size
-from peermoe.testing.cluster.report import Report, RoundReport
+from benchmarks import star_sites
+from benchmarks.catch_up import run_rounds
+from benchmarks.quality.cluster import predict_test_notes, write_training_notes
+from benchmarks.real_notes import read_dataset, score_notes
+from peermoe.data.links import assign_links, write_links
 from peermoe.testing.emulator.process import LinkEmulator
+from tests.support.cluster import COORDINATOR, LocalCluster
 
-_MIN_INCLUSION_RATE = 0.99
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = star_sites.create_parser(__doc__, clinic_count=75)
+    parser.add_argument("system", choices=("flower", "peermoe"))
+    parser.add_argument("data", type=Path, help="one subdirectory per clinic, with train.csv and test.csv")
+    parser.add_argument("--accuracy", type=float, default=55, help="in percent")
+    parser.add_argument("--rounds", type=int, default=40, help="at most")
+    parser.add_argument("--local-notes", type=int, default=512, help="of a Flower client in a round, at most")
+    parser.add_argument("--rate", type=float, default=2e-4, help="of a Flower client's Adam")
+    parser.add_argument("--momentum", type=float, default=0.8, help="of Flower's server")
+    return parser
 
 
-def measure_flower(options: argparse.Namespace) -> list[float]:
-    sites = create_sites(options)
+def print_round(options: argparse.Namespace, durations: list[float], accuracy: float) -> bool:
+    """Return whether the run has ended."""
+    result = {"round": len(durations), "s": durations[-1], "total_s": sum(durations), "accuracy": accuracy}
+    print(json.dumps({name: round(value, 2) for name, value in result.items()}), flush=True)
+    return accuracy >= options.accuracy or len(durations) == options.rounds
+
+
+def run_flower(options: argparse.Namespace) -> None:
+    sites = star_sites.create_sites(options)
     with closing(LinkEmulator(sites)) as emulator:
         server, *clients = (emulator.namespaces[site.name] for site in sites)
-        arguments = (
-            f"--server-address {sites[0].address} --array-bytes {parse_size(options.expert_size)} "
-            f"--rounds {options.rounds} --max-workers {options.max_workers} "
-            f"--client-namespaces {' '.join(client.network_path for client in clients)}"
-        )
-        command = [options.python, str(Path(__file__).with_name("flower_nodes.py")), *arguments.split()]
-        return json.loads(subprocess.check_output(server.wrap_command(command)))
+        command = [sys.executable, "-m", "benchmarks.flower_nodes", *sys.argv[1:]]
+        command += ["--server-address", sites[0].address, "--client-namespaces"]
+        subprocess.run(server.wrap_command(command + [item.network_path for item in clients]), check=True)
 
 
-def measure_peermoe(options: argparse.Namespace) -> list[RoundReport]:
-    arguments = (
-        f"--clinics {options.clinics} --rounds {options.peermoe_rounds} --expert-size {options.expert_size} "
-        f"--link-profile {options.link_profile} --seed {options.seed} --server-mbps {options.server_mbps} "
-        "--emulate-links"
-    )
-    with tempfile.TemporaryDirectory() as directory:
-        report_file = Path(directory, "report.json")
-        command = [sys.executable, "-m", "peermoe", "benchmark", "round", "--report", report_file]
-        subprocess.run([*command, *arguments.split()], check=True, stdout=subprocess.DEVNULL)
-        return msgspec.json.decode(report_file.read_bytes(), type=Report).rounds
-
-
-def print_run(label: str, times: list[float]) -> float:
-    """Return the median."""
-    median_s, rounds = statistics.median(times), " ".join(f"{seconds:.2f}" for seconds in times)
-    print(f"{label}: median {median_s:.2f} s (rounds: {rounds})", flush=True)
-    return median_s
+def run_peermoe(options: argparse.Namespace, directory: Path) -> None:
+    dataset, data_directory, durations = read_dataset(options.data), directory / "data", []
+    dataset = replace(dataset, clinics=dataset.clinics[: options.clinics])
+    write_training_notes(dataset, data_directory)
+    links = assign_links(options.link_profile, options.clinics, options.seed)
+    names = [clinic.name for clinic in dataset.clinics]
+    write_links(dict(zip(names, links, strict=True)), data_directory / "links.csv")
+    arguments = ["--model", "transformer", "--labels", ",".join(dataset.labels), "--round-interval", 3600]
+    arguments += ["--emulate-links", "--server-mbps", options.server_mbps, "--seed", options.seed]
+    with LocalCluster(directory, *arguments, data_directory=data_directory) as cluster:
+        # The first round opens by itself.
+        cluster.wait_for_json(COORDINATOR, "/v1/rounds", lambda answer: answer["rounds"], 600)
+        while True:
+            (result,) = cluster.get_json(COORDINATOR, f"/v1/rounds?after={len(durations)}")["rounds"]
+            durations.append(result["duration_s"])
+            predictions = predict_test_notes(dataset, cluster.manifest)
+            score = score_notes(dataset.scored_clinics, lambda clinic: predictions[clinic.name])  # noqa: B023
+            if print_round(options, durations, score["accuracy"]):
+                return
+            run_rounds(cluster, 1)
 
 
 def main() -> None:
-    parser = create_parser(__doc__, clinic_count=200, expert_size="64KiB")
-    parser.add_argument("--python", required=True, help="an interpreter that has flwr")
-    parser.add_argument("--rounds", type=int, default=3, help="Flower's rounds per run")
-    parser.add_argument("--peermoe-rounds", type=int, default=10)
-    parser.add_argument("--max-workers", type=int, default=0, help="Flower's threads; 0 is one per client")
-    options = parser.parse_args()
-    flower_medians, peermoe_medians, inclusion_rates = [], [], []
-    for run in range(1, options.runs + 1):
-        flower_medians.append(print_run(f"run {run}, Flower", measure_flower(options)))
-        rounds = measure_peermoe(options)
-        worst = min(rounds, key=lambda item: item.inclusion_rate)
-        inclusion_rates.append(worst.inclusion_rate)
-        label = f"run {run}, peermoe, worst inclusion {worst.inclusion_rate:.1%} in round {worst.round}"
-        peermoe_medians.append(print_run(label, [item.round_time_p99_s for item in rounds]))
-    flower_s, peermoe_s = statistics.median(flower_medians), statistics.median(peermoe_medians)
-    print(f"Flower {flower_s:.2f} s, peermoe {peermoe_s:.2f} s: ratio {flower_s / peermoe_s:.1f}")
-    if min(inclusion_rates) < _MIN_INCLUSION_RATE:
-        raise SystemExit(f"the ratio does not count: a peermoe round merged only {min(inclusion_rates):.1%}")
+    options = create_parser().parse_args()
+    if options.system == "flower":
+        return run_flower(options)
+    with tempfile.TemporaryDirectory() as directory:
+        run_peermoe(options, Path(directory))
 
 
 if __name__ == "__main__":

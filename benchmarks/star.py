@@ -1,10 +1,12 @@
-"""A star with peermoe's encoding and emulated links: every update and every step passes through one server.
+"""A star with peermoe's updates and emulated links: every update and every step passes through one server.
 
-    python -m benchmarks.star
+    python -m benchmarks.star --model neural
+    python -m benchmarks.star --model transformer --labels 17
 
-Each clinic uploads 8 contributions. The server sums them on 16 cores as they arrive, and sends every clinic
-the steps of its own experts, then all the others. Everything else favours the star: there is no training,
-encoding, TLS, fsync, ledger, pause or shared part, and clinics hash the steps instead of applying them.
+Each clinic uploads a round's contributions, with the 3 bytes a coordinate of masked ones. The server sums
+them as they arrive, and sends every clinic the 16-bit steps of its own experts, then all the others.
+Everything else favours the star: there is no training, unmasking, TLS, fsync, ledger, pause or shared part,
+and clinics hash the steps instead of applying them.
 """
 
 import asyncio
@@ -13,9 +15,9 @@ import socket
 import statistics
 import struct
 import time
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Final, NamedTuple
@@ -25,12 +27,10 @@ import uvloop
 from blake3 import blake3
 
 from benchmarks.star_sites import create_parser, create_sites
-from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.cli.options import parse_size
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model import synthetic
-from peermoe.model.factors import Coordinates
 from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.cluster.report import compute_percentile
 from peermoe.testing.emulator.process import LinkEmulator
@@ -41,42 +41,24 @@ _HEADER: Final = struct.Struct("<HI")  # expert, length
 _CLINICS_PER_PROCESS: Final = 125
 # Enough downloads at once to fill the server's link, and few enough for TCP to run without much loss.
 _DOWNLOAD_SLOT_COUNT: Final = 96
-_MERGE_PROCESS_COUNT: Final = 16
-# Contributions are summed in groups of this size, while later ones still arrive.
-_GROUP_SIZE: Final = 64
 _READ_BUFFER_BYTES: Final = 1 << 20
 
 
 @dataclass(frozen=True)
 class Workload:
-    codec: UpdateCodec
     # One encoded update for each expert, which all its contributors send.
     contributions: dict[int, bytes]
     # Each clinic's experts, the least popular first, so that the first merges can start early.
     clinic_experts: dict[str, list[int]]
-
-    def count_contributors(self, expert: int) -> int:
-        return sum(expert in experts for experts in self.clinic_experts.values())
 
 
 # The worker processes inherit these through the fork, because neither can be pickled.
 _inherited: tuple[Workload, LinkEmulator]
 
 
-def sum_contributions(blobs: Sequence[bytes], cohort_size: int) -> bytes:
-    codec = _inherited[0].codec
-    codec.add_contributions(total := codec.create_sum(), [(blob, 1 / cohort_size) for blob in blobs])
-    return bytes(codec.encode_sum(total))
-
-
-def merge_sums(partial_sums: Sequence[bytes]) -> bytes:
-    codec = _inherited[0].codec
-    if not codec.has_coordinates:
-        return bytes(codec.extract_step(codec.create_sum(), partial_sums))
-    total = codec.create_sum()
-    for partial_sum in partial_sums:
-        codec.add_sum(total, partial_sum)
-    return bytes(ENCODINGS["int16"].encode_vector(total.coordinates[0].astype(np.float32)))
+def add_contribution(total: np.ndarray, blob: bytes) -> None:
+    total += np.frombuffer(blob, "<u2", len(total))
+    total += np.frombuffer(blob, np.uint8, offset=2 * len(total)).astype(np.uint32) << 16
 
 
 class Download(NamedTuple):
@@ -89,20 +71,14 @@ def create_workload(settings: ModelSettings, clinics: Sequence[str]) -> Workload
     spec, generator = settings.create_spec(), np.random.default_rng(settings.seed)
     codec = UpdateCodec(spec, settings.encoding)
     popularity = ModelSettings(model=synthetic.MODEL_NAME, seed=settings.seed).create_spec()
-    clinic_experts = {
-        name: sorted(synthetic.compute_clinic_experts(popularity, name).contributed, reverse=True)
-        for name in clinics
-    }
-
-    def create_contribution(expert: int) -> bytes:
-        delta = {
-            name: Coordinates(generator.standard_normal(shape, np.float32) / 1000)
-            for name, shape in codec.get_layout(expert).shapes.items()
-        }
-        return bytes(codec.encode_delta(delta, expert))
-
-    contributions = {expert: create_contribution(expert) for expert in set().union(*clinic_experts.values())}
-    return Workload(codec, contributions, clinic_experts)
+    # Every clinic trains the general expert, and the transformer's cohort expert if it has one.
+    common_experts, clinic_experts = range(max(len(spec.ranks or ()) - 1, 1)), {}
+    for name in clinics:
+        ranking = dict.fromkeys([*common_experts, *synthetic.compute_clinic_experts(popularity, name).used])
+        clinic_experts[name] = sorted(list(ranking)[: spec.experts_per_round], reverse=True)
+    experts = set().union(*clinic_experts.values())
+    contributions = {expert: generator.bytes(3 * codec.get_layout(expert).length) for expert in experts}
+    return Workload(contributions, clinic_experts)
 
 
 async def read_blob(reader: asyncio.StreamReader) -> tuple[int, bytes]:
@@ -119,33 +95,21 @@ def combine_digests(digests: dict[int, bytes]) -> bytes:
     return blake3(b"".join(digests[expert] for expert in sorted(digests))).digest()
 
 
-async def serve_round(workload: Workload, listener: socket.socket, mergers: ProcessPoolExecutor) -> bytes:
+async def serve_round(workload: Workload, listener: socket.socket, adder: ThreadPoolExecutor) -> bytes:
     """Return the digest of all steps."""
     loop, clinic_count = asyncio.get_running_loop(), len(workload.clinic_experts)
-    uploads, cohort_sizes = (
-        defaultdict(list),
-        {item: workload.count_contributors(item) for item in workload.contributions},
-    )
+    missing_counts = Counter(expert for experts in workload.clinic_experts.values() for expert in experts)
+    totals = {expert: np.zeros(len(blob) // 3, np.uint32) for expert, blob in workload.contributions.items()}
     steps = {expert: loop.create_future() for expert in workload.contributions}
-    partial_sums: dict[int, list[asyncio.Future[bytes]]] = defaultdict(list)
     slots, barrier = asyncio.Semaphore(_DOWNLOAD_SLOT_COUNT), asyncio.Barrier(clinic_count)
-
-    async def merge_expert(expert: int) -> None:
-        blobs = await asyncio.gather(*partial_sums[expert])
-        steps[expert].set_result(await loop.run_in_executor(mergers, merge_sums, blobs))
 
     async def receive_uploads(reader: asyncio.StreamReader, count: int) -> None:
         for _ in range(count):
             expert, blob = await read_blob(reader)
-            uploads[expert].append(blob)
-            sums, cohort_size = partial_sums[expert], cohort_sizes[expert]
-            is_complete = _GROUP_SIZE * len(sums) + len(uploads[expert]) == cohort_size
-            if is_complete or len(uploads[expert]) == _GROUP_SIZE:
-                sums.append(
-                    loop.run_in_executor(mergers, sum_contributions, uploads.pop(expert), cohort_size)
-                )
-            if is_complete:
-                tasks.create_task(merge_expert(expert))
+            await loop.run_in_executor(adder, add_contribution, totals[expert], blob)
+            missing_counts[expert] -= 1
+            if not missing_counts[expert]:
+                steps[expert].set_result((totals[expert] >> 8).astype("<u2").tobytes())
 
     async def serve_clinic(connection: socket.socket) -> None:
         reader, writer = await asyncio.open_connection(sock=connection, limit=_READ_BUFFER_BYTES)
@@ -199,9 +163,11 @@ def run_clinic_group(server: Site, names: Sequence[str]) -> list[Download]:
 
 def main() -> None:
     global _inherited
-    parser = create_parser(__doc__, clinic_count=1000, expert_size="20MB")
+    parser = create_parser(__doc__, clinic_count=1000)
     parser.add_argument("--model", default="neural")
-    parser.add_argument("--encoding", default=DEFAULT_ENCODING)
+    parser.add_argument("--labels", type=int, default=5, help="their count")
+    parser.add_argument("--expert-size", default="20MB")
+    parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     raise_descriptor_limit()
     server, *clinics = sites = create_sites(options)
@@ -209,7 +175,7 @@ def main() -> None:
     settings = ModelSettings(
         model=options.model,
         expert_bytes=parse_size(options.expert_size),
-        encoding=options.encoding,
+        labels=tuple(map(str, range(1, options.labels + 1))),
         seed=options.seed,
     )
     with (
@@ -218,9 +184,7 @@ def main() -> None:
     ):
         workload = create_workload(settings, names)
         _inherited = workload, emulator
-        model_bytes = sum(
-            len(merge_sums([sum_contributions([blob], 1)])) for blob in workload.contributions.values()
-        )
+        model_bytes = sum(map(len, workload.contributions.values())) * 2 // 3
         bound_s = len(names) * model_bytes / (options.server_mbps * 125_000)
         print(f"{len(workload.contributions)} steps have about {model_bytes / 1e6:.1f} MB")
         print(f"the server's link needs {bound_s:.2f} s without headers to send them to {len(names)} clinics")
@@ -229,14 +193,15 @@ def main() -> None:
         listener.setblocking(False)
         process_count, results = -(-len(names) // _CLINICS_PER_PROCESS), []
         for run in range(1, options.runs + 1):
-            with ProcessPoolExecutor(
-                process_count + _MERGE_PROCESS_COUNT, multiprocessing.get_context("fork")
-            ) as executor:
+            with (
+                ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor,
+                ThreadPoolExecutor(1) as adder,
+            ):
                 groups = [
                     executor.submit(run_clinic_group, server, names[index::process_count])
                     for index in range(process_count)
                 ]
-                expected_digest = uvloop.run(serve_round(workload, listener, executor))
+                expected_digest = uvloop.run(serve_round(workload, listener, adder))
                 downloads = [download for group in groups for download in group.result()]
             if any(download.digest != expected_digest for download in downloads):
                 raise SystemExit("a clinic received wrong bytes")

@@ -7,14 +7,12 @@ from peermoe.data.links import LINK_PROFILES, Link, assign_links
 from peermoe.testing.emulator.sites import Site, get_site_address
 
 
-def create_parser(description: str | None, clinic_count: int, expert_size: str) -> argparse.ArgumentParser:
+def create_parser(description: str | None, clinic_count: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--clinics", type=int, default=clinic_count)
-    parser.add_argument("--expert-size", default=expert_size)
     parser.add_argument("--link-profile", choices=LINK_PROFILES, default="reference")
     parser.add_argument("--server-mbps", type=float, default=2000)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--runs", type=int, default=3)
     return parser
 
 
