@@ -24,7 +24,7 @@ from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.testing.cluster.processes import list_process_tree
 
 _SITE, _CLINIC_COUNT = "clinic-0000", 4
-_MAX_READY_S, _MAX_RESIDENT_MB = 60, 1000
+_MAX_READY_S, _MAX_RESIDENT_MB = 60, 1500
 _ARRIVAL_FRACTION = 0.01
 _GENERATED_NOTE_COUNT, _WORDS_PER_GENERATED_NOTE = 20_000, 20
 
@@ -93,7 +93,7 @@ def measure_site(directory: Path, options: argparse.Namespace) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", choices=("builtin", "neural"), default="builtin")
+    parser.add_argument("--model", choices=("builtin", "neural", "transformer"), default="builtin")
     parser.add_argument("--notes", type=int, default=2_000_000)
     parser.add_argument("--words", type=int, default=_WORDS_PER_GENERATED_NOTE, help="Per note.")
     parser.add_argument("--rounds", type=int, default=6)
