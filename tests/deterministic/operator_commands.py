@@ -95,7 +95,7 @@ class OperatorCommands:
 
     async def revoke_clinics(self):
         """Often both holders of a version at once. As `peermoe revoke`, it repeats a request that waits."""
-        holders = self._random.choice(self._oracle.list_head_holders())
+        holders = self._random.choice(self._oracle.list_head_holders() or [{}])
         names = self._random.choice((sorted(holders), [self._choose_clinic()]))
         names = [name for name in names if self._start_departure(name)]
         options = {"keep_contributions": self._random.random() < 0.5, "wait_s": 0}

@@ -112,8 +112,12 @@ class Oracle:
             if not any(pin.digest == digest for pin in self._nodes[name].pins)
         ]
 
+    def _list_held_heads(self):
+        """Seeded initial weights have no holders, also after a rollback."""
+        return [chain[-1] for chain in self.chains.values() if chain and chain[-1].holders]
+
     def list_head_holders(self):
-        heads = [chain[-1] for chain in self.chains.values() if chain]
+        heads = self._list_held_heads()
         return [self.blob_holders[head.expert, get_blob_digest(head)] for head in heads]
 
     def has_copy(self, node, saved):
@@ -131,7 +135,7 @@ class Oracle:
         )
 
     def _list_head_blobs(self):
-        heads = [chain[-1] for chain in self.chains.values() if chain]
+        heads = self._list_held_heads()
         digests = [(head.expert, get_blob_digest(head)) for head in heads]
         digests += [(head.expert, self._remainder_digests[head.expert, head.version]) for head in heads]
         return [(digest, self.blob_holders[expert, digest]) for expert, digest in digests if digest]
@@ -300,7 +304,9 @@ class Oracle:
         parent_version, parent_digest, parent_remainder = self.get_head(record.lineage)
         assert record.parent_version == parent_version, f"P4: {record} does not extend {parent_version}"
         assert all(number < record.version for expert, number in self._digests if expert == record.expert)
-        assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
+        is_seeded = self._genesis.model.seeded and record.digest == self._digests[record.expert, 0]
+        if record.holders or not is_seeded:
+            assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
         # A version without contributions inherits its source's remainder, whatever its record says.
         remainder_digest = parent_remainder
         deferred = dict(self._deferred.get((record.expert, parent_version), {}))
@@ -323,7 +329,8 @@ class Oracle:
         self._remainder_digests[record.expert, record.version] = remainder_digest
         self._deferred[record.expert, record.version] = deferred
         self.chains[record.lineage].append(record)
-        self.blob_holders[record.expert, get_blob_digest(record)] = self._record_holders(record)
+        if record.holders:
+            self.blob_holders[record.expert, get_blob_digest(record)] = self._record_holders(record)
         if getattr(record, "contributions", ()) and remainder_digest:
             self.blob_holders[record.expert, remainder_digest] = self._record_holders(record)
 

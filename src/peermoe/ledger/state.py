@@ -265,8 +265,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.genesis.model.seeded or all(self.get_head(lineage).holders for lineage in self.lineages)
 
     def is_seeded(self, version: Version | ReleasedVersion) -> bool:
-        """Whether it needs no holder. Only the founding model has a version 0."""
-        return not version.number and models.get_founding_model(self.genesis).spec.seeded
+        """Whether it needs no holder. That is the founding model's version 0, or a rollback to it."""
+        return (
+            not (version.number and version.holders) and models.get_founding_model(self.genesis).spec.seeded
+        )
 
     def is_promoted(self, release: str) -> bool:
         return self.promotions.is_promoted(release, self.list_enrolled_clinics())
@@ -599,11 +601,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
         head = self.get_head(record.lineage)
         _check_rule(record.parent_version == head.number, f"the head is version {head.number}", record)
         _check_rule(record.version == self.last_numbers[record.expert] + 1, "bad version number", record)
-        self._check_holders(record.holders, None, record)
         return head
 
     def _commit_version(self, record: records.VersionCommitted) -> None:
         parent = self._check_successor(record)
+        self._check_holders(record.holders, None, record)
         chain = self.lineages[record.lineage]
         merged_ids = {entry.contribution_id for entry in record.contributions}
         _check_rule(len(merged_ids) == len(record.contributions), "a contribution is listed twice", record)
@@ -688,6 +690,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             target = ReleasedVersion(parent.number, record.digest, (), norm_history=merge_rule.NO_HISTORY)
         if target is None or (target.number, target.digest) != (record.restored_version, record.digest):
             _reject_record("the version is not retained", record)
+        if record.holders or record.replaces_model or not self.is_seeded(target):
+            self._check_holders(record.holders, None, record)
         retired = set() if record.replaces_lost_head else chain.pending.keys()
         _check_rule(set(record.retired_contributions) == retired, "unlisted retirement", record)
         is_known = self.get_blob_table(record.expert).remainders.keys() >= set(record.remainder_ids)
@@ -749,7 +753,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             remainder_ids=remainder_ids,
         )
         self.last_numbers[record.expert] = record.version
-        for digest, size in version.list_blobs().items() if self.has_blob_tables else ():
+        for digest, size in version.list_blobs().items() if self.has_blob_tables and record.holders else ():
             # Only a merge's holders have the remainder too.
             is_merge = isinstance(record, records.VersionCommitted) and record.step_digest
             if is_merge or digest == version.blob_digest:

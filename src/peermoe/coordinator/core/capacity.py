@@ -81,7 +81,7 @@ def compute_retention_limit(
         count_bytes(expert, version.list_blobs().values())
         for expert, versions in state.releases.versions.items()
         for version in versions.values()
-        if version.number or not spec.seeded
+        if not state.is_seeded(version)
     )
     contribution_bytes = min(spec.experts_per_round, spec.expert_count) * _count_expert_bytes(state, codec)
     usable = [_USABLE_SHARE * max(capacity - codec.merge_size, 0) for capacity in capacities]

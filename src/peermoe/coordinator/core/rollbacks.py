@@ -3,6 +3,7 @@
 A lineage with unchanged weights gets a new version too: its saved and in-flight contributions were trained
 together with the reverted parts. Both functions return None or `ConfirmHolders` while they have to wait; call
 them again later. No clinic predicts until it has the restored weights, so their holders must be reachable.
+Seeded initial weights need no holder, because every clinic computes them.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -63,6 +64,7 @@ def roll_back_model(
     holders = {
         lineage: repairer.gather_holders(lineage, target, context.fleet.isolated_names) or ()
         for lineage, target in targets.items()
+        if not state.is_seeded(target)
     }
     if not all(holders.values()):
         return None
@@ -74,7 +76,7 @@ def roll_back_model(
             norm_histories,
             lineage,
             targets[lineage],
-            holders[lineage],
+            holders.get(lineage, ()),
             target_round=round_number,
         )
         for lineage in targets
@@ -110,6 +112,7 @@ def roll_back_to_release(
         )
         or ()
         for item in items
+        if model or not state.is_seeded(targets[item.lineage])
     }
     later = {key: chain.expert for key, chain in state.lineages.items() if key >= 0 and key not in targets}
     has_moves = any(
@@ -140,14 +143,14 @@ def roll_back_to_release(
             lineage = state.next_lineage
             split = LineageSplit(expert=expert, lineage=lineage, source=expert, round=state.round_number)
             context.outbox.append_record(split)
-        records.append(restore_version(lineage, targets[item.lineage], holders[item.lineage]))
+        records.append(restore_version(lineage, targets[item.lineage], holders.get(item.lineage, ())))
         if moved := [
             clinic for clinic in members[item.lineage] if state.get_lineage(clinic, expert) != lineage
         ]:
             move_clinics(context, expert, lineage, moved)
     for lineage, expert in later.items():
         # Only a rollback can retire the contributions that would keep this lineage open.
-        records.append(restore_version(lineage, targets[expert], holders[expert]))
+        records.append(restore_version(lineage, targets[expert], holders.get(expert, ())))
         context.outbox.append_record(LineageClosed(expert=expert, lineage=lineage))
     return _publish_versions(context, records)
 

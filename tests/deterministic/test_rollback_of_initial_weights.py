@@ -1,14 +1,12 @@
-"""A rollback makes peers store initial weights that every clinic can compute."""
+"""A rollback makes no peer store initial weights that every clinic can compute."""
 
 from peermoe.coordinator.core.events import ReleaseRequested
 from peermoe.enrolment.genesis import ModelSettings
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.test_rollback_holders import request_rollback
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
-@mark_known_bug("A rollback stores untrained experts")
 def test_rollback_stores_no_seeded_initial_weights():
     options = {"expert_count": 32, "used_expert_count": 2, "experts_per_round": 1}
     settings = ModelSettings(model="synthetic", expert_bytes=280, options=options)
@@ -20,5 +18,4 @@ def test_rollback_stores_no_seeded_initial_weights():
         assert not context.holdings.find_digest_holders(expert, digest)
         assert request_rollback(network) is None
         holders = context.holdings.find_digest_holders(expert, digest)
-    with expect_known_bug():
-        assert not holders
+    assert not holders
