@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _POLL_INTERVAL_S = 1.0
+# Listing thousands of files takes a longer interval.
+_POLL_CPU_SHARE = 0.01
 _MAX_RETRY_DELAY_S = 600.0
 # The trainer's. With a higher one, this thread could be descheduled for long while it holds the GIL.
 _NICENESS = 10
@@ -103,6 +105,7 @@ class NoteIngestion:
         self._context = context
         self._trainer = trainer
         self._exports = exports
+        self._idle_poll_cpu_s = 0.0
         self._is_training = is_training
         self._health = health
         self._worker = context.environment.create_worker("ingestion", niceness=_NICENESS)
@@ -112,9 +115,12 @@ class NoteIngestion:
         exports, loop = self._exports, asyncio.get_running_loop()
 
         def poll_notes() -> None:
+            start_cpu_s = time.thread_time()
             # A change is returned once, so it must be handled even if the caller is cancelled.
             if exports and (snapshot := exports.poll_notes(self.progress.report_progress)):
                 loop.call_soon_threadsafe(self._handle_snapshot, snapshot)
+            elif exports and exports.is_idle:
+                self._idle_poll_cpu_s = time.thread_time() - start_cpu_s
 
         if exports:
             await self._run_job(poll_notes)
@@ -147,7 +153,7 @@ class NoteIngestion:
                     next_rotation_at = time.monotonic() + cpu_s / _ROTATION_CPU_SHARE
             else:
                 self._confirm_deletion()
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await asyncio.sleep(max(_POLL_INTERVAL_S, self._idle_poll_cpu_s / _POLL_CPU_SHARE))
             await self.read_exports()
 
     async def prepare_notes(

@@ -51,7 +51,8 @@ def _find_copied_notes(keys: Keys, original: Keys) -> Mask:
 
 def _hash_runs(keys: Keys, run_length: int) -> tuple[Mask, Keys]:
     """Return which notes start a distinctive run, and the hashes of those runs."""
-    run_count = max(len(keys) - run_length + 1, 0)
+    if (run_count := len(keys) - run_length + 1) < 1:
+        return np.zeros(0, bool), keys[:0]
     columns = [keys[offset : offset + run_count] for offset in range(run_length)]
     hashes, distinct_counts = np.zeros(run_count, np.int64), np.zeros(run_count, np.uint8)
     for offset, column in enumerate(columns):
@@ -76,7 +77,7 @@ def _find_repeated_runs(files: Sequence[Keys], run_length: int) -> list[Mask]:
     parts = np.split(is_repeated, np.cumsum(run_counts)[:-1])
     for mask, is_start, part in zip(masks, start_masks, parts, strict=True):
         starts = np.flatnonzero(is_start)[part]
-        for offset in range(run_length):
+        for offset in range(run_length if len(starts) else 0):
             mask[starts + offset] = True
     return masks
 

@@ -138,6 +138,15 @@ def _get_fingerprint(status: os.stat_result) -> tuple[int, ...]:
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
+def _fingerprint_directory(directory: Path) -> object:
+    """Return a value that changes with any entry, or None if a link or an error may hide a change."""
+    with suppress(OSError), os.scandir(directory) as iterator:
+        entries = list(iterator)
+        if not any(entry.is_symlink() for entry in entries):
+            return directory.stat().st_ino, {entry.name: _get_fingerprint(entry.stat()) for entry in entries}
+    return None
+
+
 def _has_changed(path: Path, fingerprint: tuple[int, ...]) -> bool:
     try:
         return _get_fingerprint(path.stat()) != fingerprint
@@ -304,13 +313,25 @@ class ExportDirectory:
         self._files: dict[Path, _ExportFile] = {}
         self._directory_error: str | None = None
         self._is_first_poll = True
+        # Whether the last poll has only listed the files.
+        self.is_idle = False
+        self._fingerprint: object = None
         self._inode: int | None = None
         self._link_inodes: LinkInodes = {}
         self._unread_entries: list[str] = []
         self._tables = _create_encounter_tables(directory, labels, note_format)
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
-        """Return all notes if anything changed since the last call. An idle call only lists the files."""
+        """Return all notes if anything changed since the last call."""
+        previous, self._fingerprint, now = self._fingerprint, None, self._clock()
+        fingerprint = _fingerprint_directory(self._directory)
+        is_due = any(file.read_at is not None and now >= file.read_at for file in self._files.values())
+        self.is_idle = bool(fingerprint and fingerprint == previous and not (is_due or self._directory_error))
+        snapshot = None if self.is_idle else self._read_changes(on_progress)
+        self._fingerprint = fingerprint
+        return snapshot
+
+    def _read_changes(self, on_progress: ProgressCallback) -> ExportSnapshot | None:
         previous_error, self._directory_error = self._directory_error, None
         # Before the files are read, because their share can vanish during a long read.
         previous_link_inodes, self._link_inodes = self._link_inodes, _read_link_inodes(self._directory)
