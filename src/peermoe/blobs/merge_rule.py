@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 # An example count is self-reported, so a clinic counts for at most this many times the median clinic.
-_MAX_COUNT_RATIO: Final = 10
+MAX_COUNT_RATIO: Final = 10
 MAX_EXAMPLE_COUNT: Final = 10**9
 _CLIP_RATIO: Final = 3.0
 # An API contribution above this multiple of the trainers' typical norm is an outlier.
@@ -153,7 +153,7 @@ def _sum_clinic_counts(counts: Iterable[tuple[str, int]]) -> dict[str, int]:
 
 
 def _compute_count_limit(totals: dict[str, int]) -> int:
-    return _MAX_COUNT_RATIO * statistics.median_low(totals.values())
+    return MAX_COUNT_RATIO * statistics.median_low(totals.values())
 
 
 def _clip_norms(inputs: Sequence[MergeInput], context: NormContext) -> tuple[list[float], NormHistory]:

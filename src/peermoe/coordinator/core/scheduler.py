@@ -479,4 +479,4 @@ class Scheduler:
         assert self.round
         self.round.handle_outcome(outcome)
         if record := outcome.record:
-            self._clipping.record_merge(record.expert, record.lineage, outcome.clipped)
+            self._clipping.record_merge(record, outcome.clipped)
