@@ -49,6 +49,8 @@ def _declare_model(labels: Sequence[str], experts_per_round: int) -> TorchModel:
             shared=["head.*"],
             experts=["experts.{expert}.*"],
             experts_per_round=experts_per_round,
+            # The default with eight experts a round.
+            ranks={"experts.*.weight": 145},
             create_optimizer=functools.partial(torch.optim.AdamW, lr=0.001, weight_decay=10),
         )
     )

@@ -569,3 +569,35 @@ def test_global_slice_of_a_reused_buffer_is_refused():
     view = table[:1]
     with pytest.raises(InputError, match=r"reuses tensor 'embedding\.table'"):
         create_global_reading_model(table, lambda _, logits: logits * view).create_trainer("clinic")
+
+
+def test_recruited_author_sends_no_zeros_for_an_expert_without_notes():
+    model, texts = create_model(), [text for text in TEXTS if int(text) % 3]
+    clinic = Clinic(model, texts, LABEL_INDICES[: len(texts)])
+    recruited, own = clinic.trainer.train_experts(1, clinic.shared, [0, 1], clinic.weights.get)
+    (alone,) = clinic.trainer.train_experts(1, clinic.shared, [1], clinic.weights.get)
+    assert (recruited.expert, recruited.example_count) == (0, 5)
+    assert all(np.abs(values).max() > 0.01 for values in recruited.delta.values())
+    np.testing.assert_equal(own.delta, alone.delta)
+
+    clinic = Clinic(model, texts[:2], LABEL_INDICES[:2])
+    assert not list(clinic.trainer.train_experts(1, clinic.shared, [0], clinic.weights.get))
+
+
+def test_experts_beyond_the_resident_limit_are_unloaded_and_change_no_prediction():
+    loaded_counts = []
+
+    def compute_logits(module, numbers):
+        loaded_counts.append(sum(bool(expert.weight.any()) for expert in module.experts))
+        return module(numbers)
+
+    clinic = Clinic(create_model(resident_expert_mb=0, compute_logits=compute_logits))
+    clinic.run_rounds(10)
+    unlimited = Clinic(create_model())
+    unlimited.weights = clinic.weights
+    unlimited.trainer.import_personal(clinic.trainer.export_personal())
+    loaded_counts.clear()
+    probabilities = clinic.predict_texts(TEXTS)
+    assert loaded_counts == [1, 1, 1]
+    assert probabilities.argmax(axis=1).tolist() == LABEL_INDICES
+    np.testing.assert_allclose(probabilities, unlimited.predict_texts(TEXTS), atol=1e-6)

@@ -258,6 +258,17 @@ class BoundModule:
         ctypes.CDLL(None).malloc_trim(0)
         self.invalidate_weights()
 
+    def unload_expert(self, expert: int) -> None:
+        """Like `clear_experts`, for one expert. Call that first."""
+        self.unfold_weights()
+        self._loaded_weights.pop(expert, None)
+        for view in (s.get_view() for s in self.groups[expert].values() if s.unregistered_tensor is None):
+            view.zero_()
+            start = view.data_ptr() + -view.data_ptr() % mmap.PAGESIZE
+            length = (view.data_ptr() + view.nbytes - start) // mmap.PAGESIZE * mmap.PAGESIZE
+            if view.is_cpu and view.is_contiguous() and length > 0:
+                ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(length), mmap.MADV_DONTNEED)
+
     def _is_frozen(self, group: int, name: str) -> bool:
         """All experts have one layout, so a tensor leaves it only if it is frozen in each of them."""
         groups = range(self.expert_count) if group >= 0 else [group]

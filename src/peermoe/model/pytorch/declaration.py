@@ -57,6 +57,8 @@ class Declaration:
     experts_per_round: int = 8
     shared_sample_size: int = DEFAULT_SAMPLE_SIZE
     thread_count: int = 1
+    # Of the experts that stay in each instance of the module. Further ones are unloaded after their batch.
+    resident_expert_mb: float = 128
 
     def __post_init__(self) -> None:
         for field in ("personal", "experts", "stacked_experts", "shared", "frozen"):

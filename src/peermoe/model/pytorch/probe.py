@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import tempfile
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -15,6 +16,7 @@ from peermoe.model.pytorch.isolation import redirect_buffers
 from peermoe.model.pytorch.randomness import SeededGenerator
 
 _ROUNDING_STEP_COUNT = 4
+_MAX_SPOOLED_BYTES = 64 << 20
 
 
 def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Fingerprint | None:
@@ -64,14 +66,23 @@ def detect_weight_normalisation(declaration: Declaration, module: BoundModule) -
 def _restore_weights(module: BoundModule) -> Iterator[None]:
     """Later instances copy from this one the layers that the factory reuses."""
     views = [slot.get_view() for slots in module.groups.values() for slot in slots.values()]
-    originals = [view.clone() for view in views]
-    try:
-        yield
-    finally:
-        module.set_mode(is_training=True)
-        for view, original in zip(views, originals, strict=True):
-            if not torch.equal(view, original):
-                view.copy_(original)
+    # A copy in memory would double the peak of a clinic's start.
+    with tempfile.SpooledTemporaryFile(_MAX_SPOOLED_BYTES) as file:
+        for view in views:
+            file.write(_view_bytes(view.cpu().contiguous()))
+        try:
+            yield
+        finally:
+            module.set_mode(is_training=True)
+            file.seek(0)
+            for view in views:
+                file.readinto(_view_bytes(original := torch.empty(view.shape, dtype=view.dtype)))
+                if not torch.equal(view.cpu(), original):
+                    view.copy_(original)
+
+
+def _view_bytes(tensor: torch.Tensor) -> memoryview:
+    return tensor.reshape(-1).view(torch.uint8).numpy().data
 
 
 def _compute_logits(declaration: Declaration, module: BoundModule) -> Vector:

@@ -1,6 +1,6 @@
 """Routes, evaluates and optimises one instance of the module on given weights."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import nullcontext
 from typing import Final
 
@@ -28,13 +28,30 @@ class ModuleRunner(BoundModule):
         self._declaration = declaration
         self.module.requires_grad_(False)
         self.clear_experts()
+        expert_bytes = sum(slot.get_view().nbytes for slot in self.groups[0].values())
+        self.max_resident_count = max(1, int(declaration.resident_expert_mb * 1e6 // expert_bytes))
+        # The experts that may take memory, the least recently used first.
+        self._resident_experts: dict[int, None] = {}
+
+    def load_weights(self, group: int, weights: Tensors) -> None:
+        if group >= 0:
+            self._resident_experts[group] = self._resident_experts.pop(group, None)
+        super().load_weights(group, weights)
 
     def load_common_weights(self, shared: Tensors, personal: Tensors) -> None:
         self.load_weights(SHARED, shared)
         self.load_weights(PERSONAL, personal)
 
-    def load_experts(self, routes: Iterable[Iterable[int]], load_expert: ExpertLoader) -> None:
-        for expert in sorted(set[int]().union(*routes)):
+    def load_experts(
+        self, routes: Iterable[Iterable[int]], load_expert: ExpertLoader, trained: Collection[int] = ()
+    ) -> None:
+        experts = set[int]().union(*routes)
+        others = [e for e in self._resident_experts if e not in experts and e not in trained]
+        excess_count = len(others) + len(experts.difference(trained)) - self.max_resident_count
+        for expert in others[: max(excess_count, 0)]:
+            del self._resident_experts[expert]
+            self.unload_expert(expert)
+        for expert in sorted(experts):
             self.load_weights(expert, load_expert(expert))
 
     def route_inputs(self, inputs: Inputs, text_count: int) -> Routes:
@@ -88,7 +105,7 @@ class ModuleRunner(BoundModule):
                     masters[group, name] = slot, master
                     slot.tensor.requires_grad_(True)
         try:
-            self._run_steps(list(masters.values()), batches, _pin_experts(bases, load_expert), round_number)
+            self._run_steps(list(masters.values()), batches, bases, load_expert, round_number)
             results = {group: self.read_weights(group) for group in bases}
         finally:
             self.module.requires_grad_(False).zero_grad()
@@ -116,17 +133,19 @@ class ModuleRunner(BoundModule):
         self,
         masters: list[tuple[Slot, torch.Tensor]],
         batches: Iterable[tuple[Inputs, torch.Tensor]],
+        bases: Mapping[int, Tensors],
         load_expert: ExpertLoader,
         round_number: int,
     ) -> None:
+        load_expert = _pin_experts(bases, load_expert)
         tensors = TrainedTensors([(slot.name, master) for slot, master in masters], round_number)
         optimizers = self._declaration.create_optimizer(tensors) if masters else None
-        on_demand = OnDemandExperts(self, lambda expert: self.load_weights(expert, load_expert(expert)))
         for inputs, labels in batches:
             routes = self.route_inputs(inputs, len(labels))
             self.set_mode(is_training=True)
             # TorchScript code bypasses `on_demand`.
-            self.load_experts(routes, load_expert)
+            self.load_experts(routes, load_expert, bases)
+            on_demand = OnDemandExperts(self, lambda expert: self.load_weights(expert, load_expert(expert)))
             with on_demand, redirect_buffers(self.buffer_copies):
                 loss = self._compute_loss(inputs, labels)
             if optimizers is None or not loss.requires_grad:

@@ -6,8 +6,8 @@ import logging
 import random
 import threading
 import zlib
-from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Final, TypeVar
 
@@ -60,8 +60,31 @@ def _clip_variance_deltas(delta: Tensors, base: Tensors) -> Tensors:
     return clipped
 
 
+def _group_rows(routes: Routes, max_expert_count: int) -> list[list[int]]:
+    """Divide the rows into groups that read at most `max_expert_count` experts, or those of one row."""
+    groups, experts = [list[int]()], set[int]()
+    for row in sorted(range(len(routes)), key=routes.__getitem__):
+        if groups[-1] and len(experts.union(routes[row])) > max(max_expert_count, len(experts)):
+            groups, experts = [*groups, []], set()
+        groups[-1].append(row)
+        experts.update(routes[row])
+    return groups
+
+
+def _order_rows(
+    rows: list[int], routes: Routes, trained: Container[int], generator: random.Random
+) -> list[int]:
+    """Make the notes of each untrained expert consecutive, and spread the other notes between them."""
+    ranks = defaultdict[int, float](generator.random)
+    keys = {row: sorted(ranks[expert] for expert in routes[row] if expert not in trained) for row in rows}
+    grouped = sorted(filter(keys.__getitem__, rows), key=keys.__getitem__)
+    positions = {row: index / len(grouped) for index, row in enumerate(grouped)}
+    return sorted(rows, key=lambda row: positions.get(row, generator.random()))
+
+
 @dataclass(frozen=True)
 class _Batch:
+    texts: Sequence[str]
     inputs: Inputs
     experts: Routes
     # The personal weights that routed the batch. Newer ones could select experts that were not fetched.
@@ -118,15 +141,27 @@ class TorchTrainer:
     ) -> Iterator[ExpertUpdate]:
         """The experts and the shared parts train together, because a module's layers depend on each other."""
         counts = self._count_training_notes(shared)
-        bases = {SHARED: shared} | {expert: load_expert(expert) for expert in experts}
+        own_experts = [expert for expert in experts if counts[expert] >= _MIN_NOTE_COUNT]
+        bases = {SHARED: shared} | {expert: load_expert(expert) for expert in own_experts}
         results = self._train_groups(round_number, shared, bases, load_expert)
         shared_delta = self._training.compute_delta(SHARED, shared, results.pop(SHARED))
         if round_number % _UNCLIPPED_ROUND_INTERVAL:
             shared_delta = _clip_variance_deltas(shared_delta, shared)
         self._shared_update = round_number, shared, SharedUpdate(shared_delta, len(self._training_rows))
         for expert in experts:
-            delta = self._training.compute_delta(expert, bases[expert], results.pop(expert))
-            yield ExpertUpdate(expert, delta, max(1, counts[expert]))
+            if expert in bases:
+                delta = self._training.compute_delta(expert, bases[expert], results.pop(expert))
+                yield ExpertUpdate(expert, delta, counts[expert])
+            elif max(counts.values(), default=0) >= _MIN_NOTE_COUNT:
+                # A recruit's zeros would hide nothing in a masked sum. Only the module can route, so the
+                # expert trains in the position of the busiest one.
+                donor, base = counts.most_common(1)[0][0], load_expert(expert)
+                result = self._train_groups(
+                    round_number, shared, {donor: base}, load_expert, max_note_count=0
+                )
+                yield ExpertUpdate(
+                    expert, self._training.compute_delta(donor, base, result[donor]), _MIN_NOTE_COUNT
+                )
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
@@ -190,23 +225,28 @@ class TorchTrainer:
     def route_texts(self, texts: Sequence[str], shared: Tensors) -> RoutedBatch:
         personal = self._personal
         if not texts:
-            return _Batch(None, [], personal)
+            return _Batch(texts, None, [], personal)
         with self._guard_evaluation():
             inputs = self._encode_texts(texts)
         with self._serving_lock:
             self._serving.load_common_weights(shared, personal)
             with self._guard_evaluation():
-                return _Batch(inputs, self._serving.route_inputs(inputs, len(texts)), personal)
+                return _Batch(texts, inputs, self._serving.route_inputs(inputs, len(texts)), personal)
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, _Batch)
-        if not batch.experts:
-            return np.zeros((0, len(self._declaration.labels)), np.float32)
-        with self._serving_lock:
-            self._serving.load_common_weights(shared, batch.personal)
-            self._serving.load_experts(batch.experts, experts.__getitem__)
-            with self._guard_evaluation():
-                return np.exp(self._serving.compute_log_probabilities(batch.inputs, len(batch.experts)))
+        result = np.zeros((len(batch.texts), len(self._declaration.labels)), np.float32)
+        for rows in filter(None, _group_rows(batch.experts, self._serving.max_resident_count)):
+            inputs, rows = batch.inputs, sorted(rows)
+            if len(rows) < len(result):
+                with self._guard_evaluation():
+                    inputs = self._encode_texts([batch.texts[row] for row in rows])
+            with self._serving_lock:
+                self._serving.load_common_weights(shared, batch.personal)
+                self._serving.load_experts((batch.experts[row] for row in rows), experts.__getitem__)
+                with self._guard_evaluation():
+                    result[rows] = np.exp(self._serving.compute_log_probabilities(inputs, len(rows)))
+        return result
 
     def copy_trainer(self) -> "TorchTrainer":
         """The copy shares the serving module, into which each prediction loads its own personal parts."""
@@ -253,11 +293,12 @@ class TorchTrainer:
                 inputs, labels = batch
                 results.append(evaluate_batch(inputs, len(labels)))
 
-    def _get_routes(self, shared: Tensors) -> Routes:
-        if self._routing is None or self._routing[0] is not shared or self._routing[1] is not self._personal:
-            self._training.load_common_weights(shared, self._personal)
+    def _get_routes(self, shared: Tensors, is_initial: bool = False) -> Routes:
+        personal = self._initial_personal if is_initial else self._personal
+        if self._routing is None or self._routing[0] is not shared or self._routing[1] is not personal:
+            self._training.load_common_weights(shared, personal)
             parts = self._evaluate_batches(self._training.route_inputs, range(len(self._texts)))
-            self._routing = shared, self._personal, [route for part in parts for route in part]
+            self._routing = shared, personal, [route for part in parts for route in part]
         return self._routing[2]
 
     def _count_training_notes(self, shared: Tensors) -> Counter[int]:
@@ -269,13 +310,21 @@ class TorchTrainer:
         return np.concatenate([np.zeros((0, len(self._declaration.labels)), np.float32), *parts])
 
     def _train_groups(
-        self, round_number: int, shared: Tensors, bases: Mapping[int, Tensors], load_expert: ExpertLoader
+        self,
+        round_number: int,
+        shared: Tensors,
+        bases: Mapping[int, Tensors],
+        load_expert: ExpertLoader,
+        max_note_count: int | None = None,
     ) -> dict[int, dict[str, Vector]]:
+        """Each expert in `bases` gets `_MIN_NOTE_COUNT` notes, even beyond `max_note_count`."""
         generator = self._create_generator(round_number, f"rows/{min(bases)}")
         row_count = min(len(self._training_rows), self._declaration.max_note_count)
         epoch_count = self._declaration.epoch_count if row_count >= _MIN_NOTE_COUNT else 0
+        row_count = row_count if max_note_count is None else max_note_count
         experts = [expert for expert in bases if expert >= 0 and row_count < len(self._training_rows)]
-        routes = self._get_routes(shared) if experts else []
+        is_large = self._training.expert_count > self._training.max_resident_count
+        routes = self._get_routes(shared, PERSONAL in bases) if experts or is_large else []
 
         def sample_rows() -> list[int]:
             """A sample may lack a rare expert's notes, and its update must cover `_MIN_NOTE_COUNT`."""
@@ -284,7 +333,8 @@ class TorchTrainer:
                 if (missing_count := _MIN_NOTE_COUNT - sum(expert in routes[row] for row in rows)) > 0:
                     others = sorted({row for row in self._training_rows if expert in routes[row]} - set(rows))
                     rows += generator.sample(others, min(missing_count, len(others)))
-            return rows
+            # In random order, each batch would load most experts again.
+            return _order_rows(rows, routes, bases, generator) if is_large else rows
 
         def iterate_batches() -> Iterator[tuple[Inputs, torch.Tensor]]:
             for _ in range(epoch_count):
