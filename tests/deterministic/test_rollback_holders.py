@@ -7,6 +7,7 @@ from types import MappingProxyType, SimpleNamespace
 
 import pytest
 
+from peermoe.coordinator.conversions import ConversionCalls
 from peermoe.coordinator.core.events import Recorded, ReleaseRequested, RollbackRequested
 from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.data.links import Link
@@ -38,7 +39,7 @@ def request_rollback(network):
     """Return the refusal's code, or None after a commit."""
     node = find_active(network)
     request = OperatorRequest({TOKEN_KEY: SimpleNamespace(name="admin")})
-    coroutine = ReleaseApi(node.service)._commit_rollback(request, "reviewed")
+    coroutine = ReleaseApi(node.service)._commit_rollback(request, "reviewed", ConversionCalls(node.service))
     task = node.process.run_function(asyncio.create_task, coroutine)
     network.run_until(task.done)
     network.advance_time(20)
