@@ -157,7 +157,10 @@ def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
         spec = msgspec.structs.replace(spec, vocabulary=msgspec.structs.replace(vocabulary, network=network))
     spec = spec.apply_local_units(config.notes.columns)
     if spec.name in PACKAGED_MODELS:
-        return load_model(spec, None, None, config.encoder_directory, config.state_directory / "embeddings")
+        # During a replacement, a clinic needs the encoders of two models.
+        if (encoder := config.encoder_directory) and (encoder / spec.name).is_dir():
+            encoder /= spec.name
+        return load_model(spec, None, None, encoder, config.state_directory / "embeddings")
     for factory in config.other_model_factories:
         with contextlib.suppress(InputError):
             return load_model(spec, factory)
