@@ -96,6 +96,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recovery time of a large network](recovery-time.md)
 - [Release control](release-control.md)
 - [Remainders through splits and rollbacks](remainders.md)
+- [Replacing the model of an enrolled fleet](model-replacement.md)
 - [Restoring the weakened fault tests](restored-fault-tests.md)
 - [Review of assumptions and structure](review.md)
 - [`revoke` and `leave` give up no last copy](last-copies.md)

@@ -20,7 +20,7 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import ModelDescription
 from peermoe.model.conversion import keeps_weights, list_changes
 from peermoe.model.protocol import ModelSpec
-from peermoe.model.registry import PACKAGED_MODELS, set_training_options
+from peermoe.model.registry import OPTIONS_TYPES, PACKAGED_MODELS, set_training_options
 
 app = typer.Typer(help="Change the model of a running network.", no_args_is_help=True)
 
@@ -107,7 +107,10 @@ def _inherit_settings(old: ModelSpec, overrides: dict[str, Any]) -> ModelSetting
     fields["columns"] = old.get_columns() if old.declarations else old.columns or ()
     if overrides.get("model", old.name) == old.name:
         given = overrides.get("options", {})
-        kept = {k: v for k, v in old.options.items() if "encoder" not in given or k not in _PINNED_OPTIONS}
+        # A network of an earlier release may have stored options that no longer exist.
+        names = set(OPTIONS_TYPES[old.name].__struct_fields__ if old.name in OPTIONS_TYPES else old.options)
+        names.difference_update(_PINNED_OPTIONS if "encoder" in given else ())
+        kept = {name: value for name, value in old.options.items() if name in names}
         overrides = overrides | {"options": kept | given}
         # Each label adds a row to these tensors. With the same total size, no row would fit any more.
         fields["expert_bytes"] = 4 * sum(

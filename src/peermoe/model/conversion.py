@@ -21,6 +21,8 @@ def keeps_weights(old: ModelSpec, new: ModelSpec) -> bool:
     if (old.name, new.name) == (builtin.MODEL_NAME, TRANSFORMER_MODEL):
         new = msgspec.structs.replace(new, name=old.name, options=msgspec.structs.asdict(builtin.Options()))
     is_same_input = all(old.options.get(name) == new.options.get(name) for name in FEATURE_OPTIONS)
+    # The first release's built-in model has another gate.
+    is_same_input &= ("word_frequencies" in old.shared_shapes) == ("word_frequencies" in new.shared_shapes)
     if old.fingerprint and new.fingerprint:
         is_same_input &= old.fingerprint.input_digest == new.fingerprint.input_digest
     return is_same_input and (old.name, old.seed) == (new.name, new.seed)

@@ -44,8 +44,11 @@ _FIRST_RELEASE_COLUMNS: Final = (
     "bloodpressure",
     "painscore",
 )
-
-
+OPTIONS_TYPES: Final[dict[str, type[msgspec.Struct]]] = {
+    BUILTIN_MODEL: builtin_spec.Options,
+    neural.MODEL_NAME: neural_spec.Options,
+    transformer.MODEL_NAME: transformer_options.Options,
+}
 # The options that change neither a tensor's shape nor the meaning of a weight.
 _TRAINING_OPTION_PATTERN: Final = re.compile(
     r"\w+_(precision|note_count|rate|fraction)|sample_size|personalise\w*|bfloat16|train_dense|reveal_\w+"
@@ -54,12 +57,7 @@ _TRAINING_OPTION_PATTERN: Final = re.compile(
 
 def set_training_options(spec: ModelSpec, values: Mapping[str, object]) -> ModelSpec:
     """Raises InputError for an invalid value, and for any option that is no training setting."""
-    options_types: dict[str, type[msgspec.Struct]] = {
-        BUILTIN_MODEL: builtin_spec.Options,
-        neural.MODEL_NAME: neural_spec.Options,
-        transformer.MODEL_NAME: transformer_options.Options,
-    }
-    if (options_type := options_types.get(spec.name)) is None:
+    if (options_type := OPTIONS_TYPES.get(spec.name)) is None:
         raise InputError(f"model {spec.name!r} has no training settings; use `peermoe model replace`")
     names = list(filter(_TRAINING_OPTION_PATTERN.fullmatch, options_type.__struct_fields__))
     if unknown := sorted(values.keys() - names):
