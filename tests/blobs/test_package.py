@@ -43,6 +43,19 @@ def test_the_newest_step_applies_to_any_earlier_package_and_does_not_grow(is_see
     assert (merged.step == merged.package) == is_seeded
 
 
+@pytest.mark.parametrize("folds", [False, True])
+def test_prepared_initial_weights_give_the_same_version(folds):
+    lineage, versions = Lineage(), []
+    lineage.merge_deltas([create_coordinates(0)], folds=folds)
+    for initial_file in (None, lineage.packages.create_initial_file(0)):
+        CODEC.add_contributions(
+            total := CODEC.create_sum(), [(CODEC.encode_delta(create_coordinates(1)), 1.0)]
+        )
+        versions.append(lineage.packages.advance_version(0, lineage.package, total, [], folds, initial_file))
+    assert versions[0] == versions[1]
+    assert versions[1][1].obj is initial_file.obj
+
+
 def test_a_clinic_derives_each_package_from_its_step_without_any_weights():
     lineage, clinic = Lineage(), PackageCodec(CODEC, {}, lambda _: pytest.fail("dense weights"))
     package = lineage.packages.create_initial_package(0)

@@ -24,7 +24,8 @@ def compute_version(
     total: UpdateSum,
     remainders: Sequence[Buffer],
     folds: bool = False,
+    initial_file: memoryview | None = None,
 ) -> MergedVersion:
-    """With `folds`, the version has the next generation of bases. Overwrites `total`."""
-    version = packages.advance_version(expert, parent_package, total, remainders, folds)
+    """With `folds`, the version has the next generation of bases. Overwrites `total` and `initial_file`."""
+    version = packages.advance_version(expert, parent_package, total, remainders, folds, initial_file)
     return MergedVersion(*version, packages.codec.encode_remainder(total))

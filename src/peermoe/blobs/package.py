@@ -122,16 +122,25 @@ class PackageCodec:
 
     @use_default_float_environment()
     def advance_version(
-        self, expert: int, parent: Buffer, total: UpdateSum, remainders: Sequence[Buffer], folds: bool
+        self,
+        expert: int,
+        parent: Buffer,
+        total: UpdateSum,
+        remainders: Sequence[Buffer],
+        folds: bool,
+        initial_file: memoryview | None = None,
     ) -> tuple[Buffer, Buffer, str, Buffer]:
-        """Return the child's package, weights file, digest and step. Leaves its rounding error in `total`."""
+        """Return the child's package, weights file, digest and step. Leaves its rounding error in `total`.
+
+        Overwrites `initial_file`, which is from `create_initial_file`.
+        """
         if not self.codec.has_coordinates:
             weights = self._add_to_weights(parent, dense_step := self.codec.extract_step(total, remainders))
             return weights, weights, compute_digest(weights), dense_step
         contents = self._read_package(expert, parent)
         step = self._extract_step(expert, contents.state, total, remainders, folds)
         contents = self._apply_step(expert, contents, step)
-        digest = compute_digest(weights := self._build_weights(expert, contents))
+        digest = compute_digest(weights := self._build_weights(expert, contents, initial_file))
         package = _pack_blob(PACKAGE_MAGIC, digest, contents)
         # Without a snapshot, a package is no larger than a step, and needs no parent.
         step_blob = _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package
@@ -164,6 +173,15 @@ class PackageCodec:
                 f"the package of expert {expert} has weights of digest {digest}, expected {expected}"
             )
         return weights
+
+    @use_default_float_environment()
+    def create_initial_file(self, expert: int) -> memoryview | None:
+        """Return the seeded weights, if versions are built on them. They take most of a merge's time."""
+        if not (self.codec.has_coordinates and expert in self._seeded_digests):
+            return None
+        file, vector = self.codec.layout.allocate_file()
+        self._write_initial_weights(expert, vector)
+        return file
 
     def create_initial_package(self, expert: int) -> Buffer:
         """Return a package of a seeded version 0. Its children are those of the weights file."""
@@ -271,11 +289,16 @@ class PackageCodec:
         snapshots = SnapshotCodec(self.codec, self._get_seed(expert))
         return _attach_snapshot(step.state, snapshots.add_increment(_unpack_snapshot(parent), step.increment))
 
-    def _build_weights(self, expert: int, contents: _Package) -> memoryview:
+    def _build_weights(
+        self, expert: int, contents: _Package, initial_file: memoryview | None = None
+    ) -> memoryview:
         codec, state, snapshot = self.codec, contents.state, _unpack_snapshot(contents)
-        file, vector = codec.layout.allocate_file()
+        (file, vector), seed = codec.layout.allocate_file(), self._get_seed(expert)
+        if initial_file is not None and snapshot.is_seeded:
+            file, vector = initial_file, codec.layout.view_vector(initial_file)
+            seed = seed._replace(write_weights=lambda _: None)
         current = state.generation, state.coordinates
-        SnapshotCodec(codec, self._get_seed(expert)).write_weights(snapshot, current, vector)
+        SnapshotCodec(codec, seed).write_weights(snapshot, current, vector)
         if state.buffers.edges:
             codec.add_exact_tensors(vector, state.buffers.decode_vector(codec.exact_layout.element_count))
         return file.toreadonly()

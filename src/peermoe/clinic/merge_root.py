@@ -1,7 +1,9 @@
 """Executes plans. Three peers do so independently, and a result commits only if two agree."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Iterator
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.download import Transfer, create_transfer, list_sources
@@ -18,11 +20,14 @@ from peermoe.errors import RefusalError
 from peermoe.migrations.remainders import ReleasedSum
 from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult
 from peermoe.runtime.crash_points import reach_crash_point
+from peermoe.runtime.tasks import discard_futures
 
 logger = logging.getLogger(__name__)
 
 # A merge needs about 40 times a contribution's size. With two at once, one computes while the other waits.
 _MAX_CONCURRENT_CONTRIBUTION_BYTES, _MIN_SLOT_COUNT = 1 << 20, 2
+
+_InitialFile = asyncio.Future[memoryview | None] | None
 
 
 class MergeRoot:
@@ -34,6 +39,7 @@ class MergeRoot:
         self._merge_slots = asyncio.Semaphore(
             max(_MIN_SLOT_COUNT, _MAX_CONCURRENT_CONTRIBUTION_BYTES // context.codec.typical_size)
         )
+        self._is_preparing = False
         self._plan_hashes: set[bytes] = set()
         # lineage -> the hash of its newest merge plan
         self._newest_hashes: dict[int, bytes] = {}
@@ -48,7 +54,8 @@ class MergeRoot:
             async with self._merge_slots:
                 if self._newest_hashes[plan.lineage] != plan_hash:
                     raise RefusalError("superseded", "a later plan has arrived")
-                result = await self._execute_plan(plan, step_key)
+                with self._prepare_initial_file(plan.expert) as initial_file:
+                    result = await self._execute_plan(plan, step_key, initial_file)
         except RefusalError as error:
             unavailable = str(error)[:500] if error.code == UNAVAILABLE_CODE else None
             link.send_message(MergeFailed(plan_hash, f"{error.code}: {error}"[:500], unavailable))
@@ -58,7 +65,27 @@ class MergeRoot:
         finally:
             self._plan_hashes.remove(plan_hash)
 
-    async def _execute_plan(self, plan: MergePlan, step_key: bytes) -> MergeResult:
+    @contextlib.contextmanager
+    def _prepare_initial_file(self, expert: int) -> Iterator[_InitialFile]:
+        """Use the wait for the seal's commit. One merge at a time does, which bounds the memory."""
+        if self._is_preparing:
+            yield None
+            return
+        context, self._is_preparing = self._context, True
+        future = asyncio.ensure_future(
+            self._reducer.worker.run_sized(
+                context.layout.expert.file_size, context.packages.create_initial_file, expert
+            )
+        )
+        try:
+            yield future
+        finally:
+            self._is_preparing = False
+            discard_futures([future])
+
+    async def _execute_plan(
+        self, plan: MergePlan, step_key: bytes, initial_file: _InitialFile
+    ) -> MergeResult:
         context, get_time = self._context, asyncio.get_running_loop().time
         started_at = get_time()
         transfers = [
@@ -78,7 +105,12 @@ class MergeRoot:
         gathered_at = get_time()
         try:
             result, blobs = await self._reducer.worker.run_sized(
-                2 * context.layout.expert.file_size, self._compute_version, plan, total, inputs
+                2 * context.layout.expert.file_size,
+                self._compute_version,
+                plan,
+                total,
+                inputs,
+                await initial_file if initial_file else None,
             )
         except ValueError as error:
             raise RefusalError("invalid_sum", str(error)) from error
@@ -110,11 +142,13 @@ class MergeRoot:
         await self._reducer.run_pass(1, released_sum.add_result, total)
 
     def _compute_version(
-        self, plan: MergePlan, total: UpdateSum, inputs: list[memoryview]
+        self, plan: MergePlan, total: UpdateSum, inputs: list[memoryview], initial_file: memoryview | None
     ) -> tuple[MergeResult, list[Transfer]]:
         """The blobs are the package, the step, and under a lossy encoding its remainder."""
         parent, *added = inputs
-        version = compute_version(self._context.packages, plan.expert, parent, total, added, plan.folds)
+        version = compute_version(
+            self._context.packages, plan.expert, parent, total, added, plan.folds, initial_file
+        )
         has_package = version.package is not version.weights
         package = _create_transfer(version.package, None if has_package else version.digest)
         step = _create_transfer(version.step)
