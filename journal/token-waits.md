@@ -5,16 +5,17 @@ It amends [byte-limiter.md](byte-limiter.md) and [restart-tokens.md](restart-tok
 ## Problem
 
 With the built-in model and hourly rounds, a clinic has 840 kB a round. Three clinics used 1.19 MB of a grant of 1.26 MB, so their buckets held only 6%,
-one run in five had rounds of 45 s, and each restart of a clinic took 57 s. A count of every frame, and the sum of all buckets, showed six causes.
+one run in five had rounds of 45 s, and each restart of a clinic took 57 s. A count of every frame, and the sum of all buckets, showed these causes.
 
 | Cause | Change | Its own effect |
 |---|---|---|
-| Five vectors for three updates: two unmaskers each sent a mask sum beside their update | Without room for a substitute, an unmasker subtracts its own masked update from its answer. The coordinator could compute the same, so it learns nothing new. | 1,186 kB become 820 kB in the first round (calculated). The grant falls from 50% to 38%, and buckets and epochs get 25% instead of 13%. |
+| Five vectors for three updates: two unmaskers each sent a mask sum beside their update | Without room for a substitute, an unmasker subtracts its own masked update from its answer. The coordinator could compute the same, so it learns nothing new. | Rounds 2 to 4 of three real clinics with a standby use 0.82 to 0.84 MB, and round 5 0.69 MB. The grant falls from 50% to 38%, and buckets and epochs get 25% instead of 13%. |
 | Tokens were discarded: a request for a refill was answered after another source had filled the bucket | The excess is sent back | Four simulated clinics had 222 kB after a round, and now 329 kB. Nine restarts of the coordinator take 4 s each; the last three took 15, 24 and 108 s. |
 | A clinic asked for half a reserve beyond its upload, from a grant that had no room for it | It asks for 3 kB at most | With low buckets, three clinics no longer lose the shared step |
 | The new weights waited for tokens after their round had closed, and the next round, whose grant would pay, waited for them | The upload ends with the round | No round opened for over 200 s |
 | A restarted clinic earned a whole handshake while the others had full buckets | It earns only the ClientHello, and an ALPN name says when it will have the rest. The coordinator pays, or holds the ClientHello that long. | 57 s become under 15 s (simulated). A restart of all nodes is unchanged. |
 | A stopped process discarded its bucket, and the others keep half of their reserves | It passes its tokens on | The rolling restarts of the upgrade from the first release took 1, 1, 20, 20, 38, 35 and over 60 s, and now 3 s each |
+| A dial that timed out for lack of tokens made its address look unreachable, so the next tokens went to the standby | Not while another connection to it is open | With 200 kB a clinic, six simulated restart loops were over after 1,160 to 1,480 s, and now 500 to 840 s |
 
 Another ALPN name has four digits of the client's key, so a flood of handshakes holds only that key, and not its address. `doctor` leaves its key 24 KiB of credit for a renewal.
 

@@ -6,7 +6,7 @@ import logging
 import math
 import random
 import re
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 
 from peermoe.config import Credentials
@@ -81,6 +81,7 @@ class CoordinatorDialer:
         self.changed = Signal()
         self._endpoint = endpoint
         self._has_connected = False
+        self._connection_counts: Counter[str] = Counter()
         self._address_indices: dict[str, int] = {}
         self._reachable_addresses: set[str] = set()
         self._loop = asyncio.get_running_loop()
@@ -120,7 +121,8 @@ class CoordinatorDialer:
             )
             if isinstance(result, Exception):
                 error, has_expired = result, False
-                if not isinstance(error, ShortUptimeError):
+                # Beside an open connection, the attempt has only lacked its tokens.
+                if not (isinstance(error, ShortUptimeError) or self._connection_counts[address]):
                     self._reachable_addresses.discard(address)
             else:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
@@ -129,7 +131,9 @@ class CoordinatorDialer:
                 if not (self.session_address or credentials):
                     # A coordinator may take a grant, and crash before it says so.
                     self.epoch_grant_count = max(self.epoch_grant_count - 1, 0)
+                self._connection_counts[address] += 1
                 await serve(result)
+                self._connection_counts[address] -= 1
                 self.standby_addresses.discard(address)
                 if not was_spare:
                     loop.add_connection(min_uptime_s, self._loop.time() - connected_at)
