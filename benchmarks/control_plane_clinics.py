@@ -297,9 +297,9 @@ async def run_clinics(
             clinics[holder].hold_pin(pin, known_seeds)
 
     def store_pin(holder: str, pin: Pin, known_seeds: int) -> None:
-        streams[setup.get_driver_index(holder)][1].write(
-            msgspec.json.encode((holder, pin, known_seeds)) + b"\n"
-        )
+        # At the end of a run, the drivers are killed one by one.
+        if not (writer := streams[setup.get_driver_index(holder)][1]).is_closing():
+            writer.write(msgspec.json.encode((holder, pin, known_seeds)) + b"\n")
 
     async with await asyncio.start_unix_server(receive_pins, setup.get_socket_path(driver_index)):
         wait_for_drivers()

@@ -1,20 +1,26 @@
 """The frames, probes and reads that a round of a large fleet costs the coordinator."""
 
+import itertools
 from unittest import mock
 
 from peermoe.blobs.store import Pin
 from peermoe.clinic.report_delay import ReportDelay
 from peermoe.config import RoundConfig
 from peermoe.coordinator.archive import Archive
+from peermoe.coordinator.core import events
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.ledger.log import BatchLog
+from peermoe.ledger.records import ContributionSaved
 from peermoe.matching.protocol import MatchReport
 from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner
 from tests.coordinator.test_archive import GENESIS, SAVE, SAVE_BATCH
+from tests.coordinator.test_batches import MaskedNetwork
 from tests.coordinator.test_heads import commit_version, create_context
 from tests.coordinator.test_machine import PIN, Driver
 from tests.coordinator.test_repair_cost import create_driver_with_releases
+from tests.deterministic.failover import find_active
+from tests.deterministic.hourly_network import open_network
 from tests.ledger.builders import CLINICS, create_digest
 
 
@@ -109,3 +115,41 @@ async def test_reader_at_the_end_of_the_ledger_needs_no_database_read(tmp_path):
         assert await archive.read_records(1, 1000) == [(2, SAVE)]
     assert [sequence for sequence, _ in await archive.read_records(0, 1 << 20)] == [1, 2]
     await tasks.cancel_tasks()
+
+
+def test_choice_of_holders_skips_no_peer_of_an_avoided_domain():
+    network = MaskedNetwork(300, domains=["north", "south", "west"] * 100)
+    placement = network.machine._context.placement
+    with mock.patch.object(placement, "_rank_peer", wraps=placement._rank_peer) as rank_peer:
+        names = placement.choose_further_peers(4, ["c0", "c1", "c2"])
+    assert len({network.domains[name] for name in names[:3]}) == 3
+    assert rank_peer.call_count < 20
+
+
+def test_plan_of_the_largest_lineage_leaves_before_further_lineages_are_sealed():
+    driver = Driver()
+    for clinic, expert in [("a", 0), ("a", 1), ("d", 1)]:
+        declaration = control.Declaration(expert, 0, create_digest(expert), create_digest(clinic), 10)
+        driver.send_messages(clinic, control.Declare(declaration, True, False))
+        for holder in "bc":
+            driver.send_messages(holder, control.Held(declaration.get_pin(clinic), 1.0))
+    for clinic in CLINICS:
+        driver.send_event(events.MessagesReceived(clinic, [control.Intent(1, {}, [], None)]))
+
+    def flush_output():
+        (commit,) = driver.send_event(events.Flush())
+        messages = itertools.chain(*commit.output.messages.values())
+        return {item.plan.expert for item in messages if type(item) is control.Merge}, commit.has_further_work
+
+    with mock.patch("peermoe.coordinator.core.round._MAX_SEALED_COUNT", 2):
+        assert [flush_output(), flush_output()] == [({1}, True), ({0}, False)]
+
+
+def test_trainers_saves_share_few_commits():
+    with open_network(0, 12, 8, interval_s=60) as network:
+        network.run_round()
+        batches = []
+        find_active(network).service.archive.on_records = batches.append
+        network.run_round()
+        counts = [sum(type(record) is ContributionSaved for _, record in batch) for batch in batches]
+        assert sum(counts) > 10 * sum(map(bool, counts)) > 0

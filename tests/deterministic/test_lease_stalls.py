@@ -40,3 +40,19 @@ def test_pauses_do_not_delay_later_takeovers():
             network.advance_time(2 * MAX_TAKEOVER_S)
             assert find_active(network) not in (None, active)
             network.advance_time(10)
+
+
+def test_coordinator_keeps_its_lease_during_a_long_backlog_of_frames():
+    with open_network(0, 5, 8, interval_s=2) as network:
+        active = find_active(network)
+        network.run_round()
+        epoch, sessions = active.service.get_core().view.state.epoch, active.service._epoch[1]
+        active.process.pause(0.1)
+        active.process.callback_time_s = 0.1
+        # Three seconds of frames precede the witnesses' next probes and every timer.
+        for connection in 6 * list(sessions.connections.values()):
+            active.process.call_soon(active.service._clinic_links.handle_notification, connection, b"\x90")
+        network.advance_time(3)
+        active.process.callback_time_s = 0.0
+        network.advance_time(2 * MAX_TAKEOVER_S)
+        assert find_active(network).service.get_core().view.state.epoch == epoch

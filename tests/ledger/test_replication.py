@@ -9,6 +9,7 @@ import pytest
 
 from peermoe.coordinator import ledger_driver
 from peermoe.coordinator.archive import Archive
+from peermoe.errors import FencedError
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.lease import LeaseView
 from peermoe.ledger.log import LOG_SCHEMA
@@ -372,3 +373,55 @@ def test_commit_and_read_complete_although_a_witness_returns_meanwhile(witnesses
     assert not writer.commit_join("x", "ab")
     assert writer.replicate_log("abc")
     assert writer.replication.confirmed_poll >= poll
+
+
+class DelayedConnection(WitnessConnection):
+    """Stores each request at once, and replies while `is_open` is set."""
+
+    async def call_peer(self, request, *_, **__):
+        reply = self.witness.handle_request(request)
+        await self.is_open.wait()
+        return reply
+
+
+async def start_overlapping_commits(directory, tasks, get_time=lambda: 0.0):
+    """Return once every witness has stored three batches, none of which it has acknowledged."""
+    driver = create_driver(directory, create_genesis("abc"), tasks, get_time)
+    connections = [DelayedConnection(name) for name in "abc"]
+    for connection in connections:
+        driver.handle_notification(connection, NO_LEADER_VIEW)
+    state, commits = await driver.start_epoch(), []
+    for connection in connections:
+        connection.is_open.clear()
+    async with asyncio.timeout(10):
+        for name in "xyz":
+            state.apply_record(record := ClinicJoined(clinic=name, key=name))
+            commits.append(tasks.start_task(driver.commit_records([record], state)))
+            while any(len(read_log(item.witness)) < 2 + len(commits) for item in connections):
+                await asyncio.sleep(0)
+    assert not any(commit.done() for commit in commits)
+    return driver, connections, commits
+
+
+async def test_witness_gets_further_batches_before_its_reply_and_they_commit_in_order(tmp_path):
+    driver, connections, commits = await start_overlapping_commits(tmp_path, tasks := TaskOwner())
+    for connection in connections[:2]:
+        connection.is_open.set()
+    await asyncio.wait_for(asyncio.gather(*commits), 10)
+    assert [record.clinic for _, record in await driver._archive.read_records(2, 1 << 20)] == list("xyz")
+    await tasks.cancel_tasks()
+
+
+async def test_early_call_counts_for_nothing_once_an_earlier_acknowledgement_has_expired(tmp_path):
+    clock = SimpleNamespace(now=0.0)
+    driver, connections, commits = await start_overlapping_commits(
+        tmp_path, tasks := TaskOwner(), lambda: clock.now
+    )
+    clock.now += ledger_driver.ACKNOWLEDGEMENT_LIFETIME_S + 1
+    for connection in connections:
+        connection.witness.handle_request(Promise(9, "successor"))
+        connection.is_open.set()
+    outcomes = await asyncio.wait_for(asyncio.gather(*commits, return_exceptions=True), 10)
+    assert list(map(type, outcomes)) == [FencedError] * 3
+    assert driver.get_replication().committed_index == 2
+    await tasks.cancel_tasks()

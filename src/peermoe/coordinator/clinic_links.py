@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from peermoe.coordinator.lease_keeper import LeaseKeeper
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import RefusalError
@@ -17,7 +18,8 @@ _LINK_DECODER = msgspec.msgpack.Decoder(link.ClinicLinkMessage)
 class ClinicLinks:
     max_frame_bytes = 8 << 20
 
-    def __init__(self, ledger: LedgerDriver) -> None:
+    def __init__(self, ledger: LedgerDriver, lease: LeaseKeeper) -> None:
+        self._lease = lease
         self._ledger = ledger
         self._connections: dict[Connection, None] = {}
         self._sessions: Sessions | None = None
@@ -38,6 +40,7 @@ class ClinicLinks:
         return self._get_sessions().handle_request(connection, body)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
+        self._lease.send_due_heartbeats()
         match _LINK_DECODER.decode(body) if link.is_link_message(body) else None:
             case None:
                 self._get_sessions().handle_notification(connection, body)

@@ -18,6 +18,7 @@ from peermoe.coordinator.core.views import CoreView, Progress, has_surplus_check
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.leader_watch import LeaderWatch
+from peermoe.coordinator.lease_keeper import LeaseKeeper
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.read_confirmation import NoTokensError, ReadConfirmation
 from peermoe.coordinator.sessions import Delivery, Sessions, has_welcome, is_output_deferrable
@@ -29,7 +30,6 @@ from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import FencedError, InputError, RefusalError
 from peermoe.ledger.batch import create_genesis_batch
-from peermoe.ledger.lease import STALL_SAMPLE_S, WORK_SAMPLE_S, LeaseTerms
 from peermoe.ledger.records import (
     BatchSealed,
     ContributionSaved,
@@ -42,7 +42,7 @@ from peermoe.ledger.records import (
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.matching.protocol import Matcher
 from peermoe.model import registry
-from peermoe.protocol.byte_limits import count_lease_probes, create_allowance, estimate_period_s
+from peermoe.protocol.byte_limits import create_allowance, estimate_period_s
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner
@@ -145,7 +145,8 @@ class CoordinatorService:
         self._epoch: tuple[CoreDriver, Sessions] | None = None
         self.meter = ByteMeter()
         self.endpoint.start_listening(config.listen_address, self.meter)
-        self._clinic_links = ClinicLinks(self.ledger)
+        self._lease = LeaseKeeper(self.ledger, self.limiter, environment)
+        self._clinic_links = ClinicLinks(self.ledger, self._lease)
         self._shared_cache = SharedWeightsCache(config.state_directory, environment, tasks)
         self._checkpoint_setting = CheckpointSetting(config.state_directory, environment, tasks)
         self._reported_bytes, self._reported_cpu_s = 0, 0.0
@@ -163,7 +164,7 @@ class CoordinatorService:
             tls.COORDINATOR_ROLE: self.standby_feed,
         }
         tasks.start_service(self._track_traffic())
-        tasks.start_service(self._measure_work_stalls())
+        tasks.start_service(self._lease.measure_stalls())
         tasks.start_service(self._run_epochs())
         tasks.start_task(self._record_standby_role())
         self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
@@ -296,7 +297,7 @@ class CoordinatorService:
             epoch_tasks.start_service(self._flush_outputs(core, sessions, epoch_tasks))
             epoch_tasks.start_service(self._copier.copy_history())
             epoch_tasks.start_service(add_witnesses(self.ledger, core, self.wait_for_commit))
-            epoch_tasks.start_service(self._renew_lease(view))
+            epoch_tasks.start_service(self._lease.renew_lease(view))
             epoch_tasks.start_service(self._stop_when_fenced(epoch_tasks))
             try:
                 with contextlib.suppress(FencedError):
@@ -325,35 +326,6 @@ class CoordinatorService:
         await self.ledger.wait_until_fenced()
         epoch_tasks.stop_node()
 
-    async def _measure_work_stalls(self) -> None:
-        while True:
-            due_at, cpu_s = self._loop.time() + WORK_SAMPLE_S, self._environment.get_cpu_time()
-            await asyncio.sleep(WORK_SAMPLE_S)
-            now = self._loop.time()
-            self.ledger.work_stall.add_sample(now - due_at, self._environment.get_cpu_time() - cpu_s, now)
-
-    async def _renew_lease(self, view: CoreView) -> None:
-        state = view.state
-        terms = LeaseTerms(len(state.joined_sequences))
-        round_number, opened_at = state.round_number, self._loop.time()
-        if state.round and self.limiter.is_refill_slow:
-            # Frequent probes at the start of each epoch would take the tokens of the next reconnection.
-            opened_at -= max(self._environment.get_wall_time() - state.round.opened_at, 0)
-        probe_count = count_lease_probes(state.genesis)
-        while True:
-            if state.round_number != round_number:
-                round_number, opened_at = state.round_number, self._loop.time()
-            now = self._loop.time()
-            work_stall_s = self.ledger.work_stall.get_delay(now)
-            if self.limiter.is_depleted and self.limiter.is_refill_slow:
-                # The witnesses cannot probe often, and each change of the terms costs a call.
-                opened_at = min(opened_at, now - view.period_s)
-            self.ledger.renew_lease(
-                terms.create_renewal(len(state.joined_sequences), now - opened_at, probe_count, work_stall_s)
-            )
-            await asyncio.sleep(STALL_SAMPLE_S)
-            terms.add_stall(self._loop.time() - now - STALL_SAMPLE_S)
-
     async def _flush_outputs(self, core: CoreDriver, sessions: Sessions, epoch_tasks: TaskOwner) -> None:
         view, allows_repair, genesis = core.view, True, core.view.state.genesis
         reconnected_at, unsent = self._loop.time() + 2 * self.limiter.reconnection_s, _Unsent()
@@ -367,7 +339,11 @@ class CoordinatorService:
             is_reconnecting = started_at < reconnected_at and self.limiter.has_low_clinic
             if allows_repair == (self.limiter.is_depleted or is_reconnecting):
                 core.send_event(events.TokenLevelChanged(allows_repair := not allows_repair))
-            epoch_tasks.start_service(self._flush_output(core, sessions, epoch_tasks, unsent))
+            flush = self._flush_output(core, sessions, epoch_tasks, unsent)
+            if view.state.is_round_open:
+                epoch_tasks.start_service(flush)
+            else:
+                await flush
             pause_s = _compute_flush_pause(view, self.limiter.is_depleted)
             await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
             if self.commit_times and unsent.max_count > 1:

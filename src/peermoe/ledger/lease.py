@@ -16,14 +16,14 @@ from peermoe.ledger.membership import Membership
 from peermoe.ledger.witness import RenewLease
 from peermoe.transport.liveness import TICK_S
 
-STALL_SAMPLE_S, WORK_SAMPLE_S = 2 * TICK_S, 5 * TICK_S
+STALL_SAMPLE_S = 2 * TICK_S
 # These apply while a coordinator recovers the ledger, until it states its own.
 INITIAL_TERMS = RenewLease(probe_after_s=1.0, grace_s=3.0)
 
 _MIN_PROBE_S = 5 * TICK_S
 _MIN_GRACE_S = 2 * _MIN_PROBE_S
-# The coordinator's event loop can be busy for about this long for each clinic, when all of them send at once.
-_BURST_S_PER_CLINIC = 0.0005
+# A frame to every clinic takes the coordinator about this long for each, without a heartbeat.
+_BURST_S_PER_CLINIC = 0.0001
 _STALL_SAMPLE_COUNT = 100
 # Other processes may take the rest of the CPU during a stall.
 _MIN_CPU_SHARE = 0.1
@@ -93,8 +93,8 @@ class WorkStall:
         self._delay_s, self._expires_at = 0.0, -math.inf
 
     def add_sample(self, delay_s: float, cpu_s: float, now: float) -> None:
-        """`cpu_s` includes the `WORK_SAMPLE_S` before the delay."""
-        if delay_s > 2 * WORK_SAMPLE_S and cpu_s > 2 * WORK_SAMPLE_S:
+        """`cpu_s` includes the `STALL_SAMPLE_S` before the delay."""
+        if min(delay_s, cpu_s) > _MIN_GRACE_S:
             delay_s = min(delay_s, cpu_s / _MIN_CPU_SHARE)
             if delay_s >= self.get_delay(now):
                 self._delay_s, self._expires_at = delay_s, now + _WORK_STALL_LIFETIME_S
@@ -113,7 +113,7 @@ class LeaseTerms:
     """The active coordinator's choice of how soon the witnesses may expire its lease."""
 
     def __init__(self, clinic_count: int) -> None:
-        # Every clinic sends its Hello at the start of an epoch.
+        # Every clinic gets its Welcome at the start of an epoch.
         self._stalls = deque([_BURST_S_PER_CLINIC * clinic_count], maxlen=_STALL_SAMPLE_COUNT)
 
     def add_stall(self, delay_s: float) -> None:

@@ -195,6 +195,11 @@ class Connection:
     def probe_peer(self) -> None:
         self._link.detector.probe_lease(self.lease)
 
+    def send_heartbeat(self) -> None:
+        """Renew the peer's lease now, rather than after this iteration of the event loop."""
+        self._outflows.add_frame(Kind.PONG)
+        self._outflows.write_frames(0)
+
     def drop_frames(self) -> None:
         """For fault injection: lose every frame from now on, as a firewall would."""
         self.is_partitioned = self._outflows.is_discarding = True

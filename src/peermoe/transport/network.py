@@ -12,6 +12,7 @@ from typing import Any, Protocol
 
 from peermoe.config import Credentials, split_address
 from peermoe.errors import InputError
+from peermoe.runtime.tasks import Worker
 from peermoe.transport import tls
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
@@ -23,7 +24,8 @@ logger = logging.getLogger(__name__)
 # A full queue must be drained within the dialer's timeout.
 _BACKLOG = 1024
 # Above the cost of a new session, or each batch of handshakes would cause a larger one, until they time out.
-_CPU_S_PER_ACCEPT = 0.005
+_CPU_S_PER_ACCEPT = 0.002
+_HANDSHAKE_THREAD_COUNT = 3
 _MAX_ACCEPTS_PER_ITERATION = 256
 
 
@@ -103,12 +105,15 @@ async def _accept_sockets(listener: socket.socket) -> AsyncIterator[tuple[socket
 async def _accept_streams(
     listener: socket.socket, credentials: Credentials, meter: ByteMeter | None
 ) -> AsyncIterator[tuple[TlsStream, str]]:
+    # Only a coordinator has a meter. OpenSSL releases the GIL, and is two thirds of a session's CPU time.
+    worker = Worker("handshake", _HANDSHAKE_THREAD_COUNT) if meter else None
     with listener:
         async for accepted, (host, *_) in _accept_sockets(listener):
             with accepted, contextlib.suppress(OSError):
                 # In a reconnection storm, handshakes with peers that have timed out would delay the others.
                 if is_established(accepted):
                     accepted.setblocking(False)
-                    yield TlsStream(accepted, _get_context(credentials, is_server=True), meter), host
+                    context = _get_context(credentials, is_server=True)
+                    yield TlsStream(accepted, context, meter, worker=worker), host
                 elif meter:
                     meter.release_socket(accepted)

@@ -10,10 +10,12 @@ import select
 import socket
 import ssl
 import struct
+import threading
 from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from peermoe.runtime.tasks import Worker
 from peermoe.transport.liveness import TICK_S
 from peermoe.transport.meter import (
     ByteMeter,
@@ -45,8 +47,9 @@ class TlsStream:
         context: ssl.SSLContext,
         meter: ByteMeter | None = None,
         server_name: str | None = None,
+        worker: Worker | None = None,
     ) -> None:
-        """Takes ownership of the connected socket `plain`."""
+        """Takes ownership of the connected socket `plain`. `worker` computes the handshake."""
         with plain:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # BBR keeps the modem's queue short, and does not return to slow start after an idle hour. A host
@@ -71,6 +74,8 @@ class TlsStream:
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
         self._written_at = self._restarted_at = self._loop.time()
+        # The lock keeps `close` from freeing the descriptor while the worker uses it.
+        self._worker, self._handshake_lock = worker, threading.Lock()
         self._meter = meter
         self._socket_meter = meter.track_socket(self._socket) if meter else None
 
@@ -79,7 +84,10 @@ class TlsStream:
         loop = self._loop
         while True:
             try:
-                self._socket.do_handshake()
+                if self._worker:
+                    await self._worker.run_function(self._advance_handshake)
+                else:
+                    self._advance_handshake()
             except ssl.SSLWantReadError:
                 add_callback, remove_callback = loop.add_reader, loop.remove_reader
             except ssl.SSLWantWriteError:
@@ -94,6 +102,12 @@ class TlsStream:
                 await is_ready.wait()
             finally:
                 remove_callback(self._descriptor)
+
+    def _advance_handshake(self) -> None:
+        with self._handshake_lock:
+            if self.is_closed:
+                raise ConnectionResetError("the connection was closed")
+            self._socket.do_handshake()
 
     async def wait_until_readable(self) -> None:
         """Before a client's handshake, only the close of the connection makes it readable."""
@@ -172,7 +186,8 @@ class TlsStream:
         if self.is_closed:
             return
         self.count_bytes()
-        self.is_closed = True
+        with self._handshake_lock:
+            self.is_closed = True
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._unsent.clear()

@@ -55,6 +55,8 @@ class HeadPublisher:
         # Lineages whose initial weights were announced before any peer held them.
         self._unheld: set[int] = set()
         self._described: dict[tuple[int, int], Head] = {}
+        # By head and known version. After an outage, the whole fleet has missed the same steps.
+        self._caught_up: dict[tuple[Head, int], Head] = {}
 
     def follow_experts(self, member: Member, experts: set[int]) -> None:
         """Replace the experts whose merges the clinic receives at once."""
@@ -106,7 +108,9 @@ class HeadPublisher:
         for expert in self._state.versions:
             lineage, known_version = self._state.get_lineage(clinic, expert), known_versions.get(expert, -1)
             if is_new_process or self._state.get_head(lineage).number > known_version:
-                heads.append(self._add_missed_steps(self.describe_head(lineage), known_version))
+                if (key := (self.describe_head(lineage), known_version)) not in self._caught_up:
+                    self._caught_up[key] = self._add_missed_steps(*key)
+                heads.append(self._caught_up[key])
         self._send_heads(clinic, heads)
 
     def repeat_heads(self, clinic: str, experts: Iterable[int]) -> None:
@@ -156,6 +160,7 @@ class HeadPublisher:
         """Call this once before each output. `filter_merged` returns the clinics that await no merge."""
         now = self._fleet.now
         self._described.clear()
+        self._caught_up.clear()
         for lineage in [lineage for lineage in self._unheld if self._state.get_head(lineage).holders]:
             self._unheld.remove(lineage)
             self.publish_head(lineage, ())
