@@ -39,7 +39,9 @@ def request_rollback(network):
     """Return the refusal's code, or None after a commit."""
     node = find_active(network)
     request = OperatorRequest({TOKEN_KEY: SimpleNamespace(name="admin")})
-    coroutine = ReleaseApi(node.service)._commit_rollback(request, "reviewed", ConversionCalls(node.service))
+    coroutine = ReleaseApi(node.service)._commit_rollback(
+        request, "reviewed", node.process.run_function(ConversionCalls, node.service)
+    )
     task = node.process.run_function(asyncio.create_task, coroutine)
     network.run_until(task.done)
     network.advance_time(20)
