@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from peermoe.blobs.codec import get_encoding
+from peermoe.blobs.codec import SNAPSHOT_ENCODINGS, get_encoding, read_encoding
 from peermoe.blobs.package import PackageCodec, keeps_snapshot, read_generation, read_weights_digest
 from peermoe.blobs.store import compute_digest
 from peermoe.model.factors import Coordinates, FactoredMatrix
@@ -170,7 +170,7 @@ def test_late_work_on_earlier_bases_is_merged():
         assert lineage.measure_lost_share() < 0.006
 
 
-def test_folds_reach_full_rank_in_about_two_bytes_a_weight_and_keep_an_early_contribution():
+def test_folds_reach_full_rank_in_under_two_bytes_a_weight_and_keep_an_early_contribution():
     lineage, single = Lineage(WIDE_CODEC), np.zeros((256, 32), np.float32)
     single[0] = 0.005
     lineage.merge_deltas([{"weight": Coordinates(single)}], folds=True)
@@ -180,7 +180,7 @@ def test_folds_reach_full_rank_in_about_two_bytes_a_weight_and_keep_an_early_con
         sizes.append(len(lineage.merge_deltas([delta], folds=True).package) / lineage.initial.size)
         assert lineage.measure_lost_share() < MAX_FOLDED_LOST_SHARE
     change = (lineage.weights - lineage.initial).reshape(256, 256)
-    assert max(sizes[:40]) < 1.4 and max(sizes) < 2.4
+    assert max(sizes[:40]) < 1.4 and max(sizes) < 1.6
     assert np.linalg.matrix_rank(change, tol=0.01) > 240
     assert measure_error(change[0], first_row) < 0.05
 
@@ -261,3 +261,11 @@ def test_the_first_fold_halves_an_unseeded_package_and_rounds_only_its_matrices(
     for name in ("omitted", "variance"):
         elements = CODEC.layout.slices[name]
         np.testing.assert_allclose(lineage.weights[elements], lineage.expected[elements], atol=1e-7, rtol=0)
+
+
+@pytest.mark.parametrize("encoding", SNAPSHOT_ENCODINGS, ids=lambda encoding: encoding.name)
+def test_every_width_of_a_snapshot_rounds_to_half_a_step(encoding):
+    vector = np.random.default_rng(0).uniform(-1, 1, 70_001).astype(np.float32)
+    blob = encoding.encode_vector(vector)
+    error = read_encoding(blob).decode_blob(blob, len(vector)) - vector
+    assert np.abs(error).max() <= 0.51 / encoding.max_code

@@ -4,16 +4,28 @@ import os
 import platform
 import subprocess
 import sys
+from typing import ClassVar
 
+import msgspec
 import numpy as np
 import pytest
 from blake3 import blake3
 
+from peermoe.blobs import package
 from peermoe.blobs.coordinates import Contribution
+from peermoe.blobs.snapshot import Increment
 from tests.blobs.deltas import CODEC, Lineage
 from tests.formats.test_released_lowrank import replay_lineage
 
-MERGE_DIGEST = "f3c412bc8c92"
+MERGE_DIGEST, RELEASE_0_3_DIGEST = "320fb95dff32", "f3c412bc8c92"
+
+
+class ReleasedIncrement(msgspec.Struct, array_like=True):
+    flattened: object
+    folded: object
+    dense: object
+    allows_any_width: ClassVar = False
+    is_empty: ClassVar = Increment.is_empty
 
 
 def create_values(seed, length):
@@ -41,8 +53,10 @@ def compute_merge_digest():
     return hasher.hexdigest()[:12]
 
 
-def test_packages_steps_and_remainders_are_the_same_in_every_release():
+def test_packages_steps_and_remainders_are_the_same_in_every_release(monkeypatch):
     assert compute_merge_digest() == MERGE_DIGEST
+    monkeypatch.setattr(package, "Increment", lambda *fields, allows_any_width: ReleasedIncrement(*fields))
+    assert compute_merge_digest() == RELEASE_0_3_DIGEST
 
 
 @pytest.mark.exhaustive

@@ -138,8 +138,14 @@ class Encoding:
             )
 
     def _pack_codes(self, codes: Vector, packed: NDArray[np.uint8]) -> None:
-        if self.bits >= 8:
+        if self.bits % 8 == 0:
             packed.view(f"<i{self.bits // 8}")[:] = codes
+            return
+        if self.bits > 8:
+            # The high byte of every code, and then one plane for each lower bit.
+            integers = codes.astype(np.int16)
+            planes = [np.packbits(integers & (1 << bit)) for bit in range(self.bits - 8)]
+            packed[:] = np.concatenate([(integers >> (self.bits - 8)).astype(np.uint8), *planes])
             return
         # Bit field k of every byte holds the k-th contiguous part of the pass, which vectorises well.
         parts = (codes.astype(np.int8) + np.int8(self.max_code)).view(np.uint8).reshape(8 // self.bits, -1)
@@ -148,8 +154,14 @@ class Encoding:
             packed |= parts[index] * np.uint8(1 << (index * self.bits))
 
     def _unpack_codes(self, packed: NDArray[np.uint8]) -> Vector:
-        if self.bits >= 8:
+        if self.bits % 8 == 0:
             return packed.view(f"<i{self.bits // 8}").astype(np.float32)
+        if self.bits > 8:
+            count = 8 * len(packed) // self.bits
+            integers = packed[:count].view(np.int8).astype(np.int16)
+            for plane in np.unpackbits(packed[count:]).reshape(-1, count)[::-1]:
+                integers += integers + plane
+            return integers.astype(np.float32)
         shifts = np.arange(0, 8, self.bits, dtype=np.uint8)[:, None]
         parts = (packed >> shifts) & np.uint8((1 << self.bits) - 1)
         return (parts.view(np.int8) - np.int8(self.max_code)).astype(np.float32)
@@ -166,6 +178,8 @@ ENCODINGS: Final = {
     )
 }
 FLOAT32: Final = ENCODINGS["float32"]
+# For the dense values of a snapshot, the coarsest first.
+SNAPSHOT_ENCODINGS: Final = tuple(Encoding(f"int{bits}", bits) for bits in range(8, 17))
 
 
 def get_encoding(name: str) -> Encoding:
@@ -180,7 +194,7 @@ def get_encoding(name: str) -> Encoding:
 def read_encoding(blob: Buffer) -> Encoding:
     """Return the encoding that the header of `blob` names. Raises ValueError if there is none."""
     bits = HEADER.unpack_from(blob)[2] if len(blob) >= HEADER.size else 0
-    for encoding in ENCODINGS.values():
+    for encoding in (*ENCODINGS.values(), *SNAPSHOT_ENCODINGS):
         if encoding.bits == bits:
             return encoding
     raise ValueError(f"the blob has {bits} bits per element, which is no known encoding")

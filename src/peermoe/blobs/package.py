@@ -278,7 +278,8 @@ class PackageCodec:
             total.is_block_used[:], total.is_lossless = False, False
         state.buffers.add_values(total.exact)
         buffers, total.exact = encode_blocks(FLOAT32, total.exact), np.zeros_like(total.exact)
-        increment = Increment(flattened, tuple(layer for layer in folded if layer[1].edges), dense)
+        folded = tuple(layer for layer in folded if layer[1].edges)
+        increment = Increment(flattened, folded, dense, allows_any_width=bool(folded) and not flattened.edges)
         return _Step(_State("", generation, coordinates, buffers), state.snapshot_digest, increment)
 
     def _apply_step(self, expert: int, parent: _Package, step: _Step) -> _Package:

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from peermoe.blobs.blocks import NO_BLOCKS, Blocks, encode_blocks
-from peermoe.blobs.codec import ENCODINGS, FLOAT32, find_block_peaks, pad_blocks
+from peermoe.blobs.codec import ENCODINGS, FLOAT32, SNAPSHOT_ENCODINGS, find_block_peaks, pad_blocks
 from peermoe.blobs.released import Seed
 from peermoe.blobs.sections import Generation, read_weights_digest
 from peermoe.blobs.update_codec import UpdateCodec
@@ -18,6 +18,7 @@ COARSE_ENCODING, FINE_ENCODING = ENCODINGS["int8"], ENCODINGS["int16"]
 # Folded coordinates are flattened once they exceed this many bytes for each weight.
 _MAX_FOLDED_BYTES: Final = 0.3
 # Up to this ratio of the flattened values to the new ones, int8 loses about 2.5% of the new ones' norm.
+# Each further bit doubles the ratio.
 _MAX_COARSE_RATIO: Final = 4
 
 # Coordinates on the bases of a generation.
@@ -42,6 +43,8 @@ class Increment(msgspec.Struct, frozen=True, array_like=True):
     flattened: Blocks
     folded: tuple[Layer, ...]
     dense: Blocks
+    # Absent in the steps of release 0.3.0, whose flattening chooses between int8 and int16.
+    allows_any_width: bool = False
 
     @property
     def is_empty(self) -> bool:
@@ -70,10 +73,10 @@ class SnapshotCodec:
         flattens_base = bool(increment.folded) and len(snapshot.base) > self._element_count
         is_large = sum(len(blocks.values) for _, blocks in folded) > _MAX_FOLDED_BYTES * self._element_count
         if flattens_base or is_large or increment.flattened.edges:
-            return self._flatten_snapshot(snapshot, increment.flattened, flattens_base)
+            return self._flatten_snapshot(snapshot, increment, flattens_base)
         return snapshot
 
-    def _flatten_snapshot(self, snapshot: Snapshot, added: Blocks, flattens_base: bool) -> Snapshot:
+    def _flatten_snapshot(self, snapshot: Snapshot, increment: Increment, flattens_base: bool) -> Snapshot:
         self._add_layers(snapshot.folded, values := np.zeros(self._element_count, np.float32))
         max_coarse_peak_sum = _MAX_COARSE_RATIO * _sum_block_peaks(values)
         if flattens_base:
@@ -81,9 +84,14 @@ class SnapshotCodec:
             values += self._layout.extract_matrices(base)
             dense = self._add_blocks(snapshot.dense, encode_blocks(FLOAT32, base))
             snapshot = Snapshot(False, flattened=snapshot.flattened, dense=dense)
-        for blocks in (snapshot.flattened, added):
+        for blocks in (snapshot.flattened, increment.flattened):
             blocks.add_values(values)
-        encoding = COARSE_ENCODING if _sum_block_peaks(values) <= max_coarse_peak_sum else FINE_ENCODING
+        peak_sum = _sum_block_peaks(values)
+        # Pretrained weights keep 16 bits until the changes have had time to grow.
+        is_narrowed = increment.allows_any_width and not flattens_base
+        candidates = SNAPSHOT_ENCODINGS if is_narrowed else (COARSE_ENCODING,)
+        fitting = (item for item in candidates if peak_sum <= max_coarse_peak_sum * 2 ** (item.bits - 8))
+        encoding = next(fitting, FINE_ENCODING)
         return msgspec.structs.replace(snapshot, flattened=encode_blocks(encoding, values), folded=())
 
     def _write_base(self, snapshot: Snapshot, vector: Vector) -> None:
