@@ -1,11 +1,13 @@
 """Times a rural clinic's catch-up on emulated links: from an empty disk, after missed rounds, and rollbacks.
 
-python -m benchmarks.catch_up neural
-python -m benchmarks.catch_up full-rank --hospitals 3 --initial-rounds 2 --missed-rounds 3
+python -m benchmarks.catch_up neural --hospitals 5 --initial-rounds 1000
+python -m benchmarks.catch_up full-rank --hospitals 3 --initial-rounds 8 --missed-rounds 3
 """
 
 import argparse
+import io
 import json
+import re
 import signal
 import tempfile
 import time
@@ -20,9 +22,12 @@ from tests.support.cluster import COORDINATOR, LocalCluster
 from tests.support.commands import wait_until
 
 HOSPITAL_LINK, RURAL_LINK = Link(1000, 1000, True), Link(10, 25, False)
+PYTORCH_FILE = Path(__file__).with_name("full_rank_model.py")
 MODEL_ARGUMENTS = {
     "neural": ["--model", "neural", "--expert-size", "20MB"],
-    "full-rank": ["--model", f"{Path(__file__).with_name('full_rank_model.py')}:create_model"],
+    "full-rank": ["--model", f"{PYTORCH_FILE}:create_model"],
+    # A few clinics rarely select the same expert, which masks require.
+    "sparse": ["--model", f"{PYTORCH_FILE}:create_sparse_model", "--no-masking"],
 }
 TIMEOUT_S = 900
 
@@ -42,6 +47,8 @@ class CatchUpBenchmark:
         self._cluster = cluster
         self._texts = texts
         (self._rural_name,) = set(cluster.clinic_names) - set(cluster.inbound_names)
+        # The open file outlasts the process, and keeps showing its network namespace.
+        self._devices = io.FileIO(f"/proc/{cluster.get_pid(self._rural_name)}/net/dev")
 
     def measure_cases(self, initial_round_count: int, missed_round_count: int) -> None:
         cluster, name = self._cluster, self._rural_name
@@ -52,8 +59,7 @@ class CatchUpBenchmark:
         cluster.kill_nodes(name)
         round_number = run_rounds(cluster, missed_round_count)
         self._measure_case("missed_rounds", lambda: cluster.start_node(name, wait=False))
-        run_rounds(cluster, 1)
-        self._wait_until_current()
+        self._measure_case("one_round", lambda: run_rounds(cluster, 1))
         self._measure_case("rollback_by_one_round", lambda: self._roll_back({"round": round_number}))
         self._measure_case("rollback_to_release", lambda: self._roll_back({"release": "early"}))
 
@@ -64,12 +70,14 @@ class CatchUpBenchmark:
         # The hospitals' own downloads must not count.
         for hospital_name in self._cluster.inbound_names:
             self._wait_for_heads(hospital_name)
-        initial_bytes, started_at = self._count_peer_bytes(), time.monotonic()
+        initial_bytes, started_at = self._count_received_bytes(), time.monotonic()
         start_case()
         self._wait_until_current()
+        status = Path(f"/proc/{self._cluster.get_pid(self._rural_name)}/status").read_text()
         result = {
             "duration_s": round(time.monotonic() - started_at, 2),
-            "fleet_peer_mb": round((self._count_peer_bytes() - initial_bytes) / 1e6, 1),
+            "download_mb": round((self._count_received_bytes() - initial_bytes) / 1e6, 1),
+            **{key: int(size) >> 10 for key, size in re.findall(r"(VmHWM|RssAnon):\s+(\d+)", status)},
             "changed_expert_count": len(self._read_heads().keys() - {"shared"}),
         }
         print(json.dumps({name: result}), flush=True)
@@ -95,9 +103,9 @@ class CatchUpBenchmark:
             TIMEOUT_S,
         )
 
-    def _count_peer_bytes(self) -> int:
-        cluster = self._cluster
-        return sum(cluster.get_json(name, "/v1/status")["peer_bytes_total"] for name in cluster.inbound_names)
+    def _count_received_bytes(self) -> int:
+        self._devices.seek(0)
+        return int(re.findall(r"eth0:\s*(\d+)", self._devices.readall().decode())[0])
 
 
 def main() -> None:

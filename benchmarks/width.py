@@ -2,7 +2,7 @@
 
     python -m benchmarks.width [notes] [experts] [clinics] [rounds]
 
-Commands are timed without the interpreter's start-up, which would hide their growth. Exits with 1 if one
+Only operators' commands include the interpreter's start-up, which hides growth. Exits with 1 if one
 takes more than 20 times as long at the larger size.
 """
 
@@ -15,10 +15,11 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
 from itertools import cycle, islice
 from pathlib import Path
 
-from benchmarks.faults.harness import generate_data, run_cluster
+from benchmarks.faults.harness import PEERMOE, generate_data, run_cluster
 from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.audit import audit_ledger
 from peermoe.cli.node_api import find_node
@@ -34,6 +35,10 @@ from peermoe.testing.cluster.processes import kill_processes
 _MAX_RATIO = 20
 _REPEAT_COUNT = 3
 _SMALL_CLINIC_COUNT = 6
+_COMMANDS = (
+    *("status", "pause", "release first", "promote first", "evaluate --release first --fleet"),
+    *("rollback --round 1", "rollback --release first", "token create reader --scope monitor", "resume"),
+)
 
 Timings = dict[str, float]
 
@@ -106,6 +111,20 @@ def measure_recovery(cluster_file: Path, *, is_wiped: bool) -> float:
     return time.perf_counter() - started_at
 
 
+def measure_commands(cluster_file: Path) -> Timings:
+    """Each runs once, in its own interpreter."""
+    manifest, timings = load_manifest(cluster_file), {}
+    for command in (*_COMMANDS, f"revoke {manifest.clinics[-1].name}"):
+        node = ["--cluster", cluster_file]
+        if command.startswith("token"):
+            node = ["--config", manifest.coordinator.config_file]
+        run_command = partial(subprocess.run, [*PEERMOE, *command.split(), *node], stdout=subprocess.DEVNULL)
+        timings[command.replace(manifest.clinics[-1].name, "NAME")] = measure_seconds(
+            partial(run_command, check=True), 1
+        )
+    return timings
+
+
 def measure_ledger(directory: Path, clinic_count: int, round_count: int) -> Timings:
     generate_data(directory, "skew", clinic_count, seed=0)
     with run_rounds(directory, round_count, "--model", "synthetic") as (cluster_file, startup_s):
@@ -114,6 +133,7 @@ def measure_ledger(directory: Path, clinic_count: int, round_count: int) -> Timi
             "start-up": startup_s,
             "dashboard data": measure_seconds(lambda: coordinator.send_request("GET", "/v1/overview")),
             "audit": measure_seconds(lambda: audit_ledger(cluster=cluster_file)),
+            **measure_commands(cluster_file),
             "coordinator recovery": measure_recovery(cluster_file, is_wiped=False),
             "coordinator recovery, empty disk": measure_recovery(cluster_file, is_wiped=True),
         }
