@@ -37,6 +37,7 @@ def list_openable_contributions(
 ) -> list[HeldContribution]:
     """Return the whole batches that usable peers can open, and the contributions that can form new ones."""
     chain, fleet = context.state.lineages[lineage], context.fleet
+    openers = context.placement.list_holders(lineage)
 
     @cache
     def find_sources(*reports: tuple[str, int]) -> tuple[tuple[Peer, ...], tuple[int, ...]] | None:
@@ -54,9 +55,10 @@ def list_openable_contributions(
         if not masking or identity in excluded or (not pending.batch and fleet.is_retiring(author)):
             continue
         reports = context.holdings.get_reports(get_pending_pin(pending))
-        # Each listed author would cost a message, and a connection to the opener.
         holders = reports.copy()
-        holders.pop(author, None)
+        # A listed author costs a message. An unlisted one that opens the batch needs two responders.
+        if author not in openers:
+            holders.pop(author, None)
         if sources := find_sources(*holders.items()) or find_sources(*reports.items()):
             groups[pending.batch, masking.generation].append(HeldContribution(pending, reports, *sources))
 

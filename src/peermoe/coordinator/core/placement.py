@@ -227,11 +227,12 @@ class Placement:
         domains = self._fleet.domains
         if not (domains.declared and domains.separates_shares()):
             return names
-        ordered = order_key_holders(names, domains.declared)
-        for position in range(len(ordered), _CANDIDATE_COUNT):
-            other_holders = [name for index, name in enumerate(ordered) if index != position - ROOT_COUNT]
-            further = self.choose_further_peers(1, other_holders, [author, *ordered])
-            ordered = order_key_holders(ordered + further, domains.declared)
+        ordered = order_key_holders(extended := names, domains.declared)
+        while (position := len(ordered)) < self._count_candidates():
+            other_holders = [name for index, name in enumerate(ordered) if (position - index) % ROOT_COUNT]
+            extended = extended + self.choose_further_peers(1, other_holders, [author, *extended])
+            if len(ordered := order_key_holders(extended, domains.declared)) <= position:
+                break
         # While a single domain can hold, it has to get two.
         return ordered if len(ordered) >= 2 else names
 
@@ -260,6 +261,9 @@ class Placement:
         group = self._groups[lineage][0] if self._groups[lineage] else self._add_group(lineage)
         self._refresh_candidates(group)
         return group.holders
+
+    def list_holders(self, lineage: int) -> set[str]:
+        return {name for group in self._groups[lineage] for name in group.holders}
 
     def iterate_candidates(self) -> Iterator[tuple[int, list[list[str]]]]:
         """Yield each lineage with the holders and substitutes of each of its groups."""
