@@ -16,6 +16,8 @@ from peermoe.storage.json_files import encode_json_file
 
 logger = logging.getLogger(__name__)
 
+MODEL_FILE_SUFFIX = ".model.json"
+
 
 def load_current_genesis(config: NodeConfig) -> NetworkCreated:
     """Raises InputError only for the genesis file."""
@@ -40,5 +42,5 @@ def store_current_genesis(config: NodeConfig, genesis: NetworkCreated) -> None:
 def _list_paths(config: NodeConfig) -> list[Path]:
     return [
         config.state_directory / "model.json",
-        config.credentials.certificate_file.with_suffix(".model.json"),
+        config.credentials.certificate_file.with_suffix(MODEL_FILE_SUFFIX),
     ]

@@ -21,8 +21,9 @@ from peermoe.enrolment.genesis import (
     list_witness_names,
     write_genesis,
 )
+from peermoe.enrolment.stored_model import MODEL_FILE_SUFFIX
 from peermoe.errors import InputError
-from peermoe.ledger.records import load_genesis
+from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.model.registry import describe_spec_mismatch
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file, read_json_file
@@ -80,6 +81,12 @@ def load_network(files: NetworkFiles) -> StoredNetwork | None:
     if not files.network_file.exists():
         return None
     return read_json_file(files.network_file, StoredNetwork, "restore it, or use a new --state")
+
+
+def load_newest_genesis(files: NetworkFiles) -> NetworkCreated:
+    """With the model that a clinic has stored last, if `model replace` has changed it."""
+    paths = (files.directory / "credentials").glob(f"*{MODEL_FILE_SUFFIX}")
+    return load_genesis(max(paths, key=lambda path: path.stat().st_mtime, default=files.genesis_file))
 
 
 def store_network(files: NetworkFiles, network: StoredNetwork) -> None:

@@ -25,7 +25,7 @@ from peermoe.enrolment.authority import (
 from peermoe.enrolment.config_file import write_config
 from peermoe.enrolment.genesis import ModelSettings, compute_update_layout
 from peermoe.errors import InputError
-from peermoe.ledger.records import NetworkCreated, load_genesis
+from peermoe.ledger.records import NetworkCreated
 from peermoe.matching import create_matcher
 from peermoe.protocol.byte_limits import check_model_size
 from peermoe.runtime.child import open_prefork_executor
@@ -195,7 +195,7 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
         network.check_resumption(files, stored, settings, options)
     elif options.text_columns or options.declarations:
         settings = msgspec.structs.replace(settings, columns=network.declare_cluster_columns(options))
-    spec = load_genesis(files.genesis_file).model if stored else settings.create_spec()
+    spec = network.load_newest_genesis(files).model if stored else settings.create_spec()
     if options.rounds.matching is not None:
         create_matcher(options.rounds.matching, spec)
     check_clinics(options, spec)
@@ -208,7 +208,7 @@ def provision_cluster(options: ClusterOptions, resources: ExitStack) -> Provisio
 
     is_new_network = stored is None
     stored = stored or network.create_network(files, settings, options)
-    genesis = load_genesis(files.genesis_file)
+    genesis = network.load_newest_genesis(files)
     rounds = msgspec.structs.replace(
         options.rounds, run=secrets.token_hex(4), minimum_clinics=options.clinic_count
     )
