@@ -112,21 +112,22 @@ def test_fleet_keeps_its_approved_answers_while_the_model_changes(operator, tmp_
         first, 0, operator.read_ledger("version_rolled_back")[-64]["version"]
     )
     contribution_id = cluster.save_constant_delta(first, 0, 0.01, 10)
-    run_command("model", "replace", "--labels", "0,1,2,3,4,5", "--reason", "a new label")
+    run_command("model", "replace", "--labels", "1,2,3,4,5,direct", "--reason", "a new label")
     (merged,) = (item for item in operator.read_ledger("version_committed")[-1]["contributions"])
     assert merged["contribution_id"] == contribution_id
     _, converted = operator.read_weights(first, 0, version + 2)
     expected = weights["linear"] + 0.01 * merged["coefficient"]
-    np.testing.assert_allclose(converted["linear"][1:], expected, atol=1e-4)
+    np.testing.assert_allclose(converted["linear"][:5], expected, atol=1e-4)
     for name in cluster.clinic_names:
-        operator.predict_notes(name, "latest", ["0", *LABELS])
+        operator.predict_notes(name, "latest", [*LABELS, "direct"])
         assert operator.predict_notes(name) == approved[name]
     cluster.wipe_node(wiped)
     assert operator.predict_notes(wiped) == approved[wiped]
     operator.run_rounds(1)
     run_command("release", "six-labels")
+    assert operator.post_json(COORDINATOR, "/v1/releases/six-labels/evaluations", {})["total"]["urgent_count"]
     assert "Not compared" not in run_command("promote", "six-labels", "--clinic", first).stderr
-    operator.predict_notes(first, None, ["0", *LABELS])
+    operator.predict_notes(first, None, [*LABELS, "direct"])
     run_command("model", "set", "routed_precision=0.75", "--reason", "less variance")
 
     # The coordinator fails after the clinics' check.

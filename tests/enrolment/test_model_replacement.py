@@ -1,5 +1,7 @@
 """A deployed network changes to a custom model, whose code each site installs itself."""
 
+import pytest
+
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
 from tests.support.deployment import SMALL_MODEL, Deployment
@@ -15,6 +17,7 @@ def create_model(labels):
 REQUEST = {"texts": ["chest pain"]}
 
 
+@pytest.mark.exhaustive
 def test_clinic_without_the_code_keeps_its_release_and_a_later_one_gets_the_new_model(tmp_path):
     (tmp_path / "model.py").write_text(FACTORY)
     factory = f"{tmp_path / 'model.py'}:create_model"

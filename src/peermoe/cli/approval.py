@@ -28,6 +28,8 @@ def format_served_releases(clinics: Sequence[ClinicView], list_all: bool) -> lis
     """Return a line for each group of clinics with the same default model, or none before a promotion."""
     groups = defaultdict(list)
     for clinic in clinics if any(clinic.promoted_release for clinic in clinics) else ():
+        if clinic.role == "storage":
+            continue
         served = f"release {clinic.served_release} (version {clinic.served_version or 'unknown'})"
         has_release = clinic.served_release == clinic.promoted_release
         if clinic.promoted_release is None:

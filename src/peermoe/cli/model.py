@@ -18,6 +18,7 @@ from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
 from peermoe.enrolment.genesis import ModelSettings, compute_initial_digests
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import ModelDescription
+from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.conversion import keeps_weights, list_changes
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import OPTIONS_TYPES, PACKAGED_MODELS, set_training_options
@@ -76,6 +77,13 @@ def replace_model(
     settings = _inherit_settings(old, overrides)
     spec = settings.create_spec()
     spec = msgspec.structs.replace(spec, columns=spec.columns or old.columns)
+    if old.list_urgent_indices() and not spec.list_urgent_indices():
+        if find_urgent_indices(spec.labels[:3]):
+            spec = msgspec.structs.replace(spec, extends_acuity=True)
+        else:
+            typer.echo(
+                "The labels no longer start with acuity 1, 2 and 3, so nothing checks for under-triage."
+            )
     model_description = ModelDescription(spec, compute_initial_digests(spec, settings.factory))
     _change_model(find_api, current, model_description, is_forced, is_dry_run)
 

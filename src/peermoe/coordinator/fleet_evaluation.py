@@ -7,7 +7,6 @@ from typing import Final, TypeVar
 from peermoe.coordinator.core.views import CoreView
 from peermoe.coordinator.release_gate import list_regressions
 from peermoe.errors import RefusalError
-from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.evaluation import OutcomeCounts, PairedCounts, sum_outcomes
 from peermoe.protocol.control import CompareRelease, EvaluateRelease
 from peermoe.protocol.reports import FleetEvaluation, ReleaseScore
@@ -49,7 +48,7 @@ async def compare_releases(
         for name in state.list_clinics().intersection(clinics or state.joined_sequences)
         if state.promotions.needs_comparison(name, release)
     ]
-    request = CompareRelease(release, find_urgent_indices(state.genesis.model.labels))
+    request = CompareRelease(release, state.genesis.model.list_urgent_indices())
     counts, absences = await _collect_counts(names, connections, request, PairedCounts, timeout_s)
     if regressions := list_regressions(counts):
         unlisted_count = len(regressions[_MAX_LISTED_COUNT:])

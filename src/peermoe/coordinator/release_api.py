@@ -20,7 +20,6 @@ from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
 from peermoe.ledger.records import VersionRolledBack, format_record
 from peermoe.ledger.state import LedgerState
-from peermoe.model.acuity import find_urgent_indices
 from peermoe.protocol.control import EvaluateRelease
 from peermoe.protocol.reports import FleetEvaluation, ReleaseView
 
@@ -145,10 +144,10 @@ class ReleaseApi:
         body, name = await decode_body(request, _Evaluation), request.match_info["name"]
         view = self._service.get_core().view
         view.check_release(name)
-        labels = view.state.genesis.model.labels
+        labels = (spec := view.state.genesis.model).labels
         if not set(body.urgent_labels or ()) <= set(labels):
             raise RefusalError("bad_request", f"the urgent labels must be some of: {', '.join(labels)}")
-        urgent_indices = list(map(labels.index, body.urgent_labels or ())) or find_urgent_indices(labels)
+        urgent_indices = list(map(labels.index, body.urgent_labels or ())) or spec.list_urgent_indices()
         evaluation = await evaluate_fleet(
             view, self._service.get_connections(), EvaluateRelease(name, urgent_indices), body.timeout_s
         )

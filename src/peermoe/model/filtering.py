@@ -12,7 +12,6 @@ from peermoe.columns.categories import is_capitalised_throughout, is_identifying
 from peermoe.columns.cells import DESTROYED_TEXT, format_in_declared_unit
 from peermoe.columns.mentions import MentionReader
 from peermoe.columns.migration import resolve_column
-from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.emergency_list import search_emergency_terms
 from peermoe.model.personalisation import copy_trainer
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
@@ -236,7 +235,7 @@ class FilteredModel:
                 self.spec.get_columns(),
                 bool(self.spec.is_restored),
                 getattr(self._model, "reads_records", False),
-                find_urgent_indices(self.spec.labels),
+                self.spec.list_urgent_indices(),
             ),
         )
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from peermoe.columns.declaration import Column, apply_local_declarations
 from peermoe.columns.migration import resolve_column
+from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.factors import Coordinates, Factors
 from peermoe.model.fingerprint import Fingerprint
 from peermoe.text import Vocabulary
@@ -72,6 +73,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     declarations: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
+    # True if `model replace` has appended further labels to an acuity scale.
+    extends_acuity: bool | msgspec.UnsetType = msgspec.UNSET
     # Of a custom model's code. It is measured for a new network, unless the model sets it.
     fingerprint: Fingerprint | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
@@ -79,6 +82,9 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     experts_per_round: int = 8
     options: dict[str, float | int | str | bool] = {}
+
+    def list_urgent_indices(self) -> list[int]:
+        return find_urgent_indices(self.labels[:3] if self.extends_acuity else self.labels)
 
     def get_columns(self) -> tuple[Column, ...]:
         """Return `columns` with their declarations."""

@@ -224,6 +224,7 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         vocabulary=expected.vocabulary,
         columns=actual.columns or expected.columns,
         declarations=expected.declarations,
+        extends_acuity=expected.extends_acuity,
     )
     code_mismatch = None
     if expected.fingerprint and actual.fingerprint:

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from peermoe.columns import Note, join_words
 from peermoe.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.errors import InputError
-from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.basis import Basis
 from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
@@ -363,7 +362,7 @@ class BuiltinTrainer(SamplingTrainer):
     def _get_familiarity(self, shared: Tensors) -> FamiliarityTest:
         cached = self._familiarity
         if cached is None or cached[0] is not shared:
-            is_acuity = bool(find_urgent_indices(self._spec.labels))
+            is_acuity = bool(self._spec.list_urgent_indices())
             cached = self._familiarity = shared, FamiliarityTest(shared, self._options, is_acuity)
         return cached[1]
 

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from peermoe.columns import Note, join_words
 from peermoe.errors import InputError
-from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import Indices, Reading, remove_negated_words
@@ -427,7 +426,7 @@ class TransformerTrainer(SamplingTrainer):
         if not (batch.texts and shared["linear_frequencies"].any()):
             return UntrainedWords()
         if (cached := self._familiarity) is None or cached[0] is not shared:
-            is_acuity = bool(find_urgent_indices(self._spec.labels))
+            is_acuity = bool(self._spec.list_urgent_indices())
             cached = self._familiarity = shared, FamiliarityTest(shared, self._input_options, is_acuity)
         return cached[1].find_untrained_findings(batch.routed.features, texts)
 
