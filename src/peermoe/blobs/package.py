@@ -183,6 +183,11 @@ class PackageCodec:
         self._write_initial_weights(expert, vector)
         return file
 
+    def find_initial_package(self, expert: int, digest: str) -> Buffer | None:
+        """Return a parent for `advance_version` if `digest` is that of the seeded weights."""
+        is_initial = self.codec.has_coordinates and digest == self._seeded_digests.get(expert)
+        return self.create_initial_package(expert) if is_initial else None
+
     def create_initial_package(self, expert: int) -> Buffer:
         """Return a package of a seeded version 0. Its children are those of the weights file."""
         return _pack_blob(PACKAGE_MAGIC, self._seeded_digests[expert], _INITIAL_PACKAGE)

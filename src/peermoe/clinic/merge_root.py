@@ -88,6 +88,8 @@ class MergeRoot:
     ) -> MergeResult:
         context, get_time = self._context, asyncio.get_running_loop().time
         started_at = get_time()
+        sources = plan.list_sources()
+        initial_package = context.packages.find_initial_package(plan.expert, sources[0].digest)
         transfers = [
             context.exchange.start_transfer(
                 source.digest,
@@ -95,13 +97,14 @@ class MergeRoot:
                 list_sources(Sources(holders=source.holders), context.name),
                 Priority.MERGE,
             )
-            for source in plan.list_sources()
+            for source in sources[bool(initial_package) :]
         ]
         total, contribution_ids = await self._reducer.sum_node(plan.root)
         check_coverage(plan.root, contribution_ids)
         if plan.released_terms:
             await self._add_released_terms(plan, total)
-        inputs = await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
+        inputs: list[Buffer] = [initial_package] if initial_package else []
+        inputs += await asyncio.gather(*(transfer.wait_for_data() for transfer in transfers))
         gathered_at = get_time()
         try:
             result, blobs = await self._reducer.worker.run_sized(
@@ -142,7 +145,7 @@ class MergeRoot:
         await self._reducer.run_pass(1, released_sum.add_result, total)
 
     def _compute_version(
-        self, plan: MergePlan, total: UpdateSum, inputs: list[memoryview], initial_file: memoryview | None
+        self, plan: MergePlan, total: UpdateSum, inputs: list[Buffer], initial_file: memoryview | None
     ) -> tuple[MergeResult, list[Transfer]]:
         """The blobs are the package, the step, and under a lossy encoding its remainder."""
         parent, *added = inputs

@@ -132,8 +132,11 @@ class ModelStorage:
             raise RefusalError("missing_code", f"the release's model cannot be loaded: {error}") from error
 
     def _create_seeded_tensors(self, expert: int) -> InitialTensors | None:
-        """Every merge and materialisation calls this, so each expert is hashed only once."""
-        if expert in self._verified_experts:
+        """Every merge and materialisation calls this, so each expert is hashed only once.
+
+        One expert suffices for a model with factored reads, since those are not hashed either.
+        """
+        if expert in self._verified_experts or (self._verified_experts and self._read_factored):
             view_weights = getattr(self.definition, "view_initial_weights", None)
             return (view_weights or self.definition.create_initial_weights)(expert)
         if not (weights := self.create_initial_weights(expert)):
