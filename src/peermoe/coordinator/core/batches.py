@@ -37,7 +37,10 @@ def list_openable_contributions(
 ) -> list[HeldContribution]:
     """Return the whole batches that usable peers can open, and the contributions that can form new ones."""
     chain, fleet = context.state.lineages[lineage], context.fleet
-    openers = context.placement.list_holders(lineage)
+    holder_lists = {
+        masking.key_holders for item in chain.pending.values() if (masking := item.record.masking)
+    }
+    openers = {name for names in holder_lists for name in names[:SHARE_COUNT]}
 
     @cache
     def find_sources(*reports: tuple[str, int]) -> tuple[tuple[Peer, ...], tuple[int, ...]] | None:

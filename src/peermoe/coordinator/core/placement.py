@@ -262,9 +262,6 @@ class Placement:
         self._refresh_candidates(group)
         return group.holders
 
-    def list_holders(self, lineage: int) -> set[str]:
-        return {name for group in self._groups[lineage] for name in group.holders}
-
     def iterate_candidates(self) -> Iterator[tuple[int, list[list[str]]]]:
         """Yield each lineage with the holders and substitutes of each of its groups."""
         for lineage, groups in self._groups.items():
