@@ -42,6 +42,7 @@ Another ALPN name has four digits of the client's key, so a flood of handshakes 
 ## What remains
 
 With every bucket at zero, a promotion of five clinics needs 30 kB of messages, which is 72 s of their refill. It took 231 s, because requests for tokens were 42% of its bytes.
+With the final shares, six restarts of a coordinator in a row take 4 s each for four simulated clinics. The next five take 8 to 57 s, because the clinics suspect a loop, and the twelfth 200 s.
 Witnesses that lag by several allowances cannot catch up through the coordinator within one; they would have to copy from each other.
 
 The limiter still has callers, for work that is better skipped than queued: confirmations for pollers, history copies, repair and the shared sample. A queue cannot make that choice.

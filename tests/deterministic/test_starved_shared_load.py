@@ -38,29 +38,19 @@ def test_round_opens_without_the_shared_parts():
 
 def test_round_opens_although_the_previous_shared_weights_lacked_their_tokens():
     with open_hourly_network(3) as network:
-        active, state = find_active(network), network.get_context().state
+        state = network.get_context().state
         version = state.get_head(SHARED).number
-
-        def spend_bulk_tokens():
-            if active.service.get_core().view._scheduler.shared_sample and any(
-                item._outflows.flows for item in active.service.endpoint.connections
-            ):
-                for node in network.list_nodes():
-                    limiter = node.service.endpoint.link.limiter
-                    byte_count = node.process.run_function(limiter.count_tokens, Priority.BULK)
-                    node.process.run_function(limiter.charge_bytes, max(byte_count, 0))
 
         commit_weights = SharedReducer._commit_weights
 
         async def commit_without_tokens(reducer, *arguments):
-            limiter = active.service.limiter
-            limiter.charge_bytes(limiter.count_tokens(Priority.BULK))
+            for node in network.list_nodes():
+                limiter = node.service.endpoint.link.limiter
+                limiter.charge_bytes(max(limiter.count_tokens(Priority.BULK), 0))
             return await commit_weights(reducer, *arguments)
 
-        network.inject_faults = spend_bulk_tokens
         with mock.patch.object(SharedReducer, "_commit_weights", commit_without_tokens):
             network.run_round()
-        network.inject_faults = lambda: None
         assert state.get_head(SHARED).number == version
         network.run_round()
         assert state.get_head(SHARED).number == version + 1
