@@ -152,6 +152,12 @@ def _forget_seal(original, state, record):
     return original(state, record)
 
 
+def _dial_without_tokens(original, limiter, byte_count, rank=0):
+    """The dialer neither waits, nor asks the coordinator to hold its ClientHello."""
+    limiter.compute_dial_wait_s = lambda: 0
+    return original(limiter, byte_count, rank) if rank == URGENT_RANK else asyncio.sleep(0)
+
+
 def _shift_share_indices(original, pending):
     return {name: (index + 1) % 3 for name, index in original(pending).items()}
 
@@ -176,9 +182,7 @@ MUTATIONS = {
     "no-redial-limit": Mutation(
         "system",
         "peermoe.transport.limiter.ByteLimiter.wait_for_tokens",
-        lambda original, limiter, byte_count, rank=0: (
-            original(limiter, byte_count, rank) if rank == URGENT_RANK else asyncio.sleep(0)
-        ),
+        _dial_without_tokens,
         ("loop_clinic_crashes",),
     ),
     "restart-renews-allowance": Mutation(
