@@ -427,8 +427,8 @@ def test_expert_is_assigned_only_with_enough_authors(clinic_count, min_count):
 
 
 def test_unchanged_advance_assignment_is_not_repeated():
-    network = MaskedNetwork(8)
-    authors = network.names[:5]
+    network = MaskedNetwork(12)
+    authors = network.names[:9]
     network.announce_experts([], next_authors=authors)
     network.open_next_round()
     advance = network.get_latest(control.Assignment)

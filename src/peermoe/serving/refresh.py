@@ -278,7 +278,7 @@ class RefreshCore:
     def _hold_steps(self, event: events.Flush) -> Iterator[Effect]:
         """Peers would delete the steps that wait for a package, so each package would cause further ones."""
         if self._inventory.has_small_experts or not any(
-            expert >= 0 and not is_prefetch and update.base is None
+            expert >= 0 and not is_prefetch and update.base is None and update.size > update.head.step_size
             for (expert, is_prefetch), update in self.active.items()
         ):
             return

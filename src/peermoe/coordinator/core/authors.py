@@ -23,7 +23,8 @@ _MAX_EXTRA_RECRUIT_COUNT = 4
 _MAX_RECRUITMENT_COUNT = 8
 # Of one clinic on one lineage. Other merges move the head, so its identity alone would allow any number.
 _MAX_LEFTOVER_COUNT = 2
-_SPARE_AUTHOR_COUNT = 2
+# While the gate changes, a lineage can get only a third of the authors that expected to select it.
+_MIN_FORECAST_COUNT = 3 * MIN_TERM_COUNT
 
 
 class AuthorAdmission:
@@ -85,7 +86,7 @@ class AuthorAdmission:
 
     def admit_in_advance(self, round_number: int) -> frozenset[int]:
         """Return the lineages that will have a batch although some of their forecasts are wrong."""
-        min_count = self.get_min_count() + _SPARE_AUTHOR_COUNT if self._state.genesis.is_masked else 0
+        min_count = _MIN_FORECAST_COUNT if self._state.genesis.is_masked else 0
         expected = self._list_expected_authors(round_number)
         lineages = frozenset(lineage for lineage, names in expected.items() if len(names) >= min_count)
         self._advance_admission = round_number, lineages
