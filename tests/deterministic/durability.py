@@ -34,6 +34,9 @@ def _list_retained(schedule):
 
 def _list_digests(schedule, version):
     """Return the blobs that a merge on `version` needs."""
+    if not version.holders:
+        # The oracle accepts that only for seeded initial weights.
+        return []
     digests = [get_blob_digest(version), version.remainder_digest]
     return [*filter(None, digests), *schedule.oracle.list_deferred_remainders(version)]
 
