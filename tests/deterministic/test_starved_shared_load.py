@@ -1,14 +1,12 @@
 """A coordinator's tokens run out while it moves the shared parts, and only a round's grant brings more."""
 
-from unittest import mock
-
 from peermoe.coordinator.core.events import RoundRequested
-from peermoe.coordinator.shared_reducer import SharedReducer
 from peermoe.model.protocol import SHARED
 from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
-from tests.deterministic.test_allowance_liveness import open_hourly_network
+from tests.deterministic.restart_loops import ServerByteCounter
+from tests.deterministic.test_allowance_liveness import SHARED_LENGTH, open_hourly_network
 
 
 def test_round_opens_without_the_shared_parts():
@@ -41,16 +39,21 @@ def test_round_opens_although_the_previous_shared_weights_lacked_their_tokens():
         state = network.get_context().state
         version = state.get_head(SHARED).number
 
-        commit_weights = SharedReducer._commit_weights
+        counter, nodes = ServerByteCounter(network), network.list_nodes()
 
-        async def commit_without_tokens(reducer, *arguments):
-            for node in network.list_nodes():
-                limiter = node.service.endpoint.link.limiter
-                limiter.charge_bytes(max(limiter.count_tokens(Priority.BULK), 0))
-            return await commit_weights(reducer, *arguments)
+        def spend_tokens_after_the_last_vector():
+            connections = (item for node in nodes for item in node.service.endpoint.connections)
+            if counter.byte_count > 3 * 4 * SHARED_LENGTH and not any(
+                item.count_uploads() for item in connections
+            ):
+                network.inject_faults = lambda: None
+                for node in nodes:
+                    limiter = node.service.endpoint.link.limiter
+                    byte_count = node.process.run_function(limiter.count_tokens, Priority.BULK)
+                    node.process.run_function(limiter.charge_bytes, max(byte_count, 0))
 
-        with mock.patch.object(SharedReducer, "_commit_weights", commit_without_tokens):
-            network.run_round()
+        network.inject_faults = spend_tokens_after_the_last_vector
+        network.run_round()
         assert state.get_head(SHARED).number == version
         network.run_round()
         assert state.get_head(SHARED).number == version + 1
