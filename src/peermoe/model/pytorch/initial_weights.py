@@ -18,11 +18,9 @@ from peermoe.model.pytorch.declaration import Declaration
 
 
 class InitialWeights:
-    def __init__(self, declaration: Declaration, spec: ModelSpec, module: BoundModule) -> None:
+    def __init__(self, declaration: Declaration, spec: ModelSpec) -> None:
         self._declaration = declaration
         self._layout = ModelLayout(spec)
-        if declaration.checkpoint is None:
-            self._shared = module.read_weights(SHARED)
 
     def read_weights(self, expert: int) -> Tensors | None:
         checkpoint = self._declaration.checkpoint

@@ -57,7 +57,7 @@ class TorchModel:
             experts_per_round=declaration.experts_per_round,
             options={SAMPLE_SIZE_OPTION: declaration.shared_sample_size},
         )
-        self._initial_weights = InitialWeights(declaration, self.spec, module)
+        self._initial_weights = InitialWeights(declaration, self.spec)
         self._has_random_evaluation = detect_random_evaluation(declaration, module)
         self._normalises_weights = detect_weight_normalisation(declaration, module)
 
