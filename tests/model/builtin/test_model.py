@@ -63,6 +63,11 @@ def test_an_invalid_spec_is_refused(arguments, message):
         create_spec(**arguments)
 
 
+@pytest.mark.parametrize(("options", "count"), [({}, 8), ({"routed_experts_per_round": 15}, 16)])
+def test_a_round_has_the_general_expert_and_the_requested_routed_ones(options, count):
+    assert create_spec(("1", "2"), options=options).experts_per_round == count
+
+
 def test_initial_weights_are_fixed_and_distinct(model):
     digests = [
         blake3(model.create_initial_weights(e)["linear"].tobytes()).hexdigest()[:16] for e in range(64)

@@ -49,6 +49,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     general_precision: Positive = 0.2
     routed_precision: Positive = 0.5
     max_training_note_count: Count = 1500
+    # With 15, a network of 30 clinics gains about a point, for 70% more contributions. It is not the default,
+    # because a large clinic's upload takes twice as long. See journal/small-network-accuracy.md.
+    routed_experts_per_round: Annotated[int, msgspec.Meta(ge=0, lt=EXPERT_COUNT)] = 7
     min_note_count: Count = 5
     min_signature_note_count: Count = 3
     # Held-out notes train no expert.
@@ -126,6 +129,7 @@ def create_spec(
         shared_shapes=compute_shared_shapes(len(labels), parsed, bucket_count, columns),
         columns=tuple(columns) or msgspec.UNSET,
         seed=seed,
+        experts_per_round=1 + parsed.routed_experts_per_round,
         options=msgspec.structs.asdict(parsed),
     )
 

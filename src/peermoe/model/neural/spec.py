@@ -14,8 +14,6 @@ from peermoe.model.protocol import ModelSpec
 MODEL_NAME: Final = "neural"
 DEFAULT_EXPERT_BYTES: Final = 20_000_000
 _MIN_WIDTH: Final = 16
-# The general expert and eight routed ones.
-_EXPERTS_PER_ROUND: Final = 9
 _TRIAGE_LABEL_COUNT: Final = 5
 _MAX_EXPERT_BYTES: Final = 256 << 20
 # The directions of the embedding space whose variance the gate measures.
@@ -49,9 +47,8 @@ def create_spec(
 ) -> ModelSpec:
     """Needs the encoder, to pin its digest and to measure its dimension."""
     expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
-    parsed = builtin.parse_options(
-        {"shared_initial_codes": True, "personalise_topics": True, **(options or {})}, Options
-    )
+    defaults = {"shared_initial_codes": True, "personalise_topics": True, "routed_experts_per_round": 8}
+    parsed = builtin.parse_options({**defaults, **(options or {})}, Options)
     if "routed_precision" not in (options or {}):
         # With many labels, a routed linear layer memorises which of them its few notes had, and then
         # overrules the general network on a note that the gate sends to a neighbouring expert.
@@ -90,6 +87,5 @@ def create_spec(
             "axes": (axis_count, dimension),
             "axis_variances": (axis_count,),
         },
-        experts_per_round=_EXPERTS_PER_ROUND,
         options=msgspec.structs.asdict(parsed),
     )
