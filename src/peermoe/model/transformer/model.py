@@ -111,19 +111,24 @@ class TransformerModel:
         return WeightComposer(Encoder(self._files, lambda _: len(indices)))
 
     def create_initial_weights(self, expert: int) -> Tensors:
+        return self._create_weights(expert, is_factored=False)
+
+    def view_initial_weights(self, expert: int) -> dict[str, Any]:
+        """Return version 0 with each layer's matrices as a FactoredMatrix, which the trainer accepts."""
+        return self._create_weights(expert, is_factored=True)
+
+    def _create_weights(self, expert: int, is_factored: bool) -> dict[str, Any]:
         shapes = self.spec.shared_shapes if expert == SHARED else self.spec.expert_shapes
-        tensors = {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}
+        tensors: dict[str, Any] = {
+            name: _view_zeros(tuple(shape))
+            if is_factored and name.startswith(LAYER_PREFIX) and len(shape) == 2
+            else np.zeros(shape, np.float32)
+            for name, shape in shapes.items()
+        }
         if expert != SHARED:
             # An equal bias for all labels changes no prediction, but gives each expert its own digest.
             tensors[HEAD_BIAS] += np.float32(expert * builtin.INITIAL_SCALE)
         return tensors
-
-    def view_initial_weights(self, expert: int) -> dict[str, Any]:
-        """Return version 0 with each layer's matrices as a FactoredMatrix, which the trainer accepts."""
-        return {
-            name: _view_zeros(tensor.shape) if name.startswith(LAYER_PREFIX) and tensor.ndim == 2 else tensor
-            for name, tensor in self.create_initial_weights(expert).items()
-        }
 
     def create_trainer(self, clinic: str) -> Trainer:
         from peermoe.model.transformer.blend import BlendedTrainer
