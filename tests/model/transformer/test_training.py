@@ -356,3 +356,11 @@ def test_fit_after_a_rollback_uses_no_features_of_a_very_different_version(netwo
     withdrawn = {**general, MATRIX: np.random.default_rng(0).normal(0, 30, (32, 64)).astype(np.float32)}
     trainer, count = fit_distinct_notes(network, withdrawn, general)
     assert (count, trainer.has_provisional_fit) == (2 * len(NOTES), False)
+
+
+@pytest.mark.parametrize(("note_count", "favours_encoder"), [(1000, False), (100_000, True)])
+def test_undecided_evidence_favours_the_encoder_only_in_a_large_network(note_count, favours_encoder):
+    evidence = zeros = np.zeros_like(share.SHARES)
+    for _ in range(8):
+        evidence = share.update_evidence(evidence, zeros, note_count)
+    assert (share.get_builtin_share({share.EVIDENCE: evidence}) < 0.5) == favours_encoder

@@ -40,7 +40,10 @@ class TransformerAggregator(BuiltinAggregator):
     ) -> Tensors:
         tensors = {**super().apply_sums(round_number, shared, summaries, sums), **initial_head.fit_head(sums)}
         if share.EVIDENCE in shared:
-            tensors[share.EVIDENCE] = (shared[share.EVIDENCE] + sums[share.EVIDENCE]) / np.float32(2)
+            note_count = float(tensors["note_counts"][GENERAL_EXPERT])
+            tensors[share.EVIDENCE] = share.update_evidence(
+                shared[share.EVIDENCE], sums[share.EVIDENCE], note_count
+            )
         else:
             # No note is routed to a prototype of zeros, and a new topic replaces only a little used expert.
             prototypes, counts = (tensors[name].copy() for name in ("prototypes", "note_counts"))

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from peermoe.model.builtin.layers import compute_layer_logits
 from peermoe.model.builtin.notes import Notes
 from peermoe.model.builtin.solver import compute_losses
+from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.statistics import MAX_VALIDATION_NOTE_COUNT
 from peermoe.model.protocol import (
     ExpertLoader,
@@ -24,7 +25,7 @@ from peermoe.model.protocol import (
     Tensors,
     Vector,
 )
-from peermoe.model.transformer import share
+from peermoe.model.transformer import personal, share
 from peermoe.model.transformer.options import BUILTIN_WEIGHTS
 from peermoe.model.transformer.trainer import TransformerBatch, TransformerTrainer
 
@@ -55,22 +56,34 @@ class BlendedTrainer(TransformerTrainer):
             update := self._builtin.train_shared(round_number, shared, _select_builtin_weights(load_expert))
         ):
             return None
-        notes = self._notes.parsed
-        rows = np.flatnonzero(notes.get_validation_mask(shared))[-MAX_VALIDATION_NOTE_COUNT:]
-        likelihoods = np.zeros((2, len(rows)), np.float32)
-        if len(rows):
-            routed = notes.get_routed(shared)
-            layers = compute_layer_logits(
-                routed.terms.select_rows(rows), routed.routes[rows], shared, load_expert
-            )
-            logits = layers.sum(axis=0), self._compute_training_logits(rows, shared, load_expert)[0]
-            likelihoods = np.exp([-compute_losses(values, notes.labels[rows]) for values in logits])
         tensors = {
             **update.tensors,
             **self._sum_features(shared, load_expert),
-            **share.sum_evidence(likelihoods),
+            **share.sum_evidence(self._compute_likelihoods(shared, load_expert)),
         }
         return SharedUpdate(tensors, update.example_count, update.scalars)
+
+    def _compute_likelihoods(self, shared: Tensors, load_expert: ExpertLoader) -> Vector:
+        """Return both models' probabilities of the validation notes' labels, with this clinic's bias.
+
+        Without it, the built-in model would gain from its cohorts what the personal parts give both.
+        """
+        notes, is_validation = self._notes.parsed, self._notes.parsed.get_validation_mask(shared)
+        if not (count := len(rows := np.flatnonzero(is_validation)[-MAX_VALIDATION_NOTE_COUNT:])):
+            return np.zeros((2, 0), np.float32)
+        texts, general = self._notes.select_texts(rows), load_expert(GENERAL_EXPERT)
+        self._features.compute_features(self._features.list_inexact_texts(texts, general), general)
+        if self._options.personalise:
+            others = self._select_personal_rows(self._notes)
+            rows = np.append(rows, others[~is_validation[others]])
+        routed, labels, losses = notes.get_routed(shared), notes.labels[rows], []
+        layers = compute_layer_logits(
+            routed.terms.select_rows(rows), routed.routes[rows], shared, load_expert
+        )
+        for logits in layers.sum(axis=0), self._compute_training_logits(rows, shared, load_expert)[0]:
+            bias = personal.fit_bias(logits[:, count:], labels[count:]) if len(rows) > count else 0
+            losses.append(compute_losses(logits[:, :count] + bias, labels[:count]))
+        return np.exp(-np.array(losses, np.float32))
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         self._builtin.personalise_model(round_number, shared, _select_builtin_weights(load_expert))

@@ -12,6 +12,9 @@ EVIDENCE: Final = "share_evidence"
 SHARES: Final = np.linspace(0.15, 0.95, 9, dtype=np.float32)
 # A network with few validation notes also has too few notes for the encoder.
 _LOG_PRIOR: Final = 2 * np.log(SHARES)
+# Between these counts of the network's notes, the prior's exponent falls by this much, in its favour.
+_PRIOR_NOTE_COUNTS: Final = (5_000, 30_000)
+_MAX_EXPONENT_DECREASE: Final = 3
 # A clinic's evidence is cut to this multiple of the median norm.
 _CLIP_RATIO: Final = 3.0
 
@@ -25,6 +28,12 @@ def sum_evidence(likelihoods: Vector) -> dict[str, Vector]:
     """`likelihoods` has shape (2, notes): the built-in model's and the transformer's, of the true labels."""
     sums = np.log(np.stack([SHARES, 1 - SHARES], axis=1) @ likelihoods + np.float32(1e-6)).sum(axis=1)
     return {EVIDENCE: sums - sums.mean()}
+
+
+def update_evidence(previous: Vector, sums: Vector, note_count: float) -> Vector:
+    """The evidence includes the prior's dependence on `note_count`, so stored versions keep their share."""
+    log_prior = -np.interp(note_count, _PRIOR_NOTE_COUNTS, (0, _MAX_EXPONENT_DECREASE)) * np.log(SHARES)
+    return np.asarray((previous + sums + log_prior - log_prior.mean()) / 2, np.float32)
 
 
 def weigh_evidence(norms: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -273,7 +273,9 @@ class TransformerTrainer(SamplingTrainer):
                     self._load_states(notes, rows), labels[rows], offsets + bias, head, feature_mean
                 )
                 delta = self._training.train_routed(expert, general, load_expert(expert), examples, generator)
-            yield ExpertUpdate(expert, delta, max(1, round(weight * len(rows))))
+            # The limit on a large clinic's time does not lower its weight.
+            count = max(len(rows), len(term_rows) // _ROUNDS_PER_PASS * (expert == GENERAL_EXPERT))
+            yield ExpertUpdate(expert, delta, max(1, round(weight * count)))
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
