@@ -1,14 +1,12 @@
 """A large sample's shared updates reach the coordinator only after the experts' merges."""
 
-from peermoe.coordinator import shared_reducer
 from peermoe.model.protocol import SHARED
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
 
-def test_shared_updates_wait_for_the_merges_and_enter_the_same_round(monkeypatch):
-    monkeypatch.setattr(shared_reducer, "_MAX_CONCURRENT_SAMPLE_SIZE", 2)
-    with open_network(0, 12, 4, shared_length=5000) as network:
+def test_shared_updates_wait_for_the_merges_and_enter_the_same_round():
+    with open_network(0, 70, 2, shared_length=500) as network:
         service, state, phases = find_active(network).service, network.get_context().state, set()
         version = state.get_head(SHARED).number
 
