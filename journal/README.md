@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Contradictions between the pages, and narrowed promises](contradictions.md)
 - [Coordinator CPU and clinic CPU](control-plane.md)
 - [The coordinator's byte allowance](byte-allowance.md)
+- [The critical path from a trained delta to an installed version](critical-path.md)
 - [The coordinator's work between a round's opening and its announcement](coordinator-critical-path.md)
 - [Damaged files](damaged-files.md)
 - [The dashboard's data and its token](dashboard.md)

@@ -23,6 +23,5 @@ and its nodes were replaced under new keys. The history of 32 rounds and 1,021 s
 A domain that failed again just after its return counted as both returned and missing, which looked like an outage of the coordinator's own link. The simulated round took 10.5 s instead of 1.3 s. Each node now counts once.
 
 **Open.** With 12 clinics and masks, the round in which a domain was killed included 76% to 100% of the others' contributions: lineages left with fewer than three authors wait for the next round.
-A domain that returns while a round saves delays it by up to 3.8 s in the simulation, probably because contributions that are masked for two domains then need three, and wait for their authors' retry.
-On real processes, 1 of 18 returns was followed by a round that deferred six lineages as unreachable. Its cause is unknown.
+[critical-path.md](critical-path.md#a-returning-domain) has the delays after a domain's return.
 The shared parts' two uploads can fall into one domain if a candidate fails, until repair separates them; every clinic serves them meanwhile.

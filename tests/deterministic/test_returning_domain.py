@@ -1,15 +1,13 @@
-"""A failure domain that returns during masked saves delays the round, on the virtual clock."""
+"""A failure domain that returns during masked saves delays the round little, on the virtual clock."""
 
 import pytest
 from msgspec.structs import replace
 
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.test_failure_domains import LINKS, SETTINGS, declare_domains, wait_for_repair
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 @pytest.mark.exhaustive
-@mark_known_bug("A domain's return can delay a round", is_intermittent=True)
 def test_return_of_a_domain_delays_a_round_by_under_a_second():
     with open_network(
         0, len(LINKS), links=LINKS, settings=replace(SETTINGS["small"], masking=True)
@@ -33,5 +31,4 @@ def test_return_of_a_domain_delays_a_round_by_under_a_second():
             network.advance_time(10)
             delays_s.append(network.run_round(start_domain, return_time_s).closed_s - expected_s)
             wait_for_repair(network)
-    with expect_known_bug():
-        assert max(delays_s) < 1
+    assert max(delays_s) < 1
