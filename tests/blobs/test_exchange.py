@@ -100,6 +100,18 @@ async def test_retry_pulls_only_the_missing_bytes_and_the_slow_holder_gets_no_mo
         assert not offer.is_open_to(await author.endpoint.connect_peer(slow.peer))
 
 
+async def test_holder_that_has_lost_its_author_does_not_keep_the_next_one_waiting(tmp_path):
+    async with open_network(tmp_path) as network:
+        author, first, second = (ExchangeNode(network, name) for name in ("author", "first", "second"))
+        sources = [Source(author.peer, None)]
+        abandoned = first.exchange.start_transfer(DIGEST, len(CONTENT), sources, Priority.UPLOAD, 3600)
+        author.blobs[DIGEST] = CONTENT
+        with first.exchange.offer_blob(Offer(abandoned, Priority.UPLOAD)):
+            sources = [Source(first.peer, None), Source(author.peer, Sources())]
+            transfer = second.exchange.start_transfer(DIGEST, len(CONTENT), sources, Priority.UPLOAD)
+            await wait_until(lambda: transfer.is_verified)
+
+
 async def test_download_resumes_at_the_byte_at_which_its_source_failed(tmp_path):
     async with open_network(tmp_path) as network:
         reader, first, second = (ExchangeNode(network, name) for name in ("reader", "first", "second"))

@@ -10,6 +10,10 @@ from tests.deterministic.hourly_network import FAULTS, open_network
 from tests.support.sweeps import mark_exhaustive
 
 CLINIC_COUNT, EXPERT_COUNT = 20, 8
+DOMAIN_LINKS = [
+    dataclasses.replace(link, domain=f"domain-{index % 3}")
+    for index, link in enumerate(assign_links("reference", 12, 3))
+]
 
 
 @pytest.mark.parametrize(
@@ -39,6 +43,16 @@ def test_substitute_of_the_same_domain_takes_over_without_new_masks():
     assert faulty.inclusion == 1
 
 
+@pytest.mark.parametrize("delay_s", mark_exhaustive([0.35, 0.4, 0.45, 0.55], excluding=[0.4]))
+def test_lost_domain_adds_little_to_the_round_of_the_others(delay_s):
+    with open_network(3, 12, 4, links=DOMAIN_LINKS) as network:
+        usual = network.run_round()
+        network.advance_time(10)
+        faulty = network.run_round(FAULTS["domain-killed"][0], delay_s)
+    assert faulty.p99_s < usual.p99_s + 0.5
+    assert faulty.inclusion == 1
+
+
 @pytest.mark.parametrize(("outage_s", "return_delay_s"), [(5, 0.0), (20, 0.1)])
 def test_returning_domain_delays_no_round_and_is_not_taken_for_cut_off(outage_s, return_delay_s):
     def restart_domain(_):
@@ -46,9 +60,7 @@ def test_returning_domain_delays_no_round_and_is_not_taken_for_cut_off(outage_s,
             network.clinics[name].start_process(network.clinics[name].stop_process())
         return names
 
-    links = assign_links("reference", 12, 3)
-    links = [dataclasses.replace(link, domain=f"domain-{index % 3}") for index, link in enumerate(links)]
-    with open_network(3, len(links), 6, links=links) as network:
+    with open_network(3, 12, 6, links=DOMAIN_LINKS) as network:
         usual, isolated_names = network.run_round(), set()
         names = [name for name, node in network.clinics.items() if node.config.domain == "domain-2"]
         network.inject_faults = lambda: isolated_names.update(network.get_context().fleet.isolated_names)

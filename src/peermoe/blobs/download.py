@@ -211,6 +211,9 @@ class Transfer:
             if [countdown.has_expired() for countdown in countdowns][is_temporary]:
                 self.set_error(RefusalError(code, f"cannot fetch blob {self.digest}: {reason}"))
                 return
+            if not is_temporary:
+                # The author may have turned to another holder, from which they can receive the blob.
+                self._abort_readers()
             await self.changed.wait_for_change(_RETRY_TICKS * TICK_S)
 
     async def _wait_for_push(self, request: _Request, hedge_timeout: AdaptiveTimeout | None) -> None:

@@ -437,6 +437,9 @@ class AuthorCore:
             self._resolve_submission(submission, RecordedRefusalError(message.message, message.sequence))
 
     def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
+        if not (submission.is_blocked or set(candidates).issuperset(submission.candidates)):
+            # A failure at a lost holder does not show that this clinic is cut off.
+            submission.failed_attempt_count = 0
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
         if submission.holder_keys is not None:
             keys = self._select_keys(candidates)

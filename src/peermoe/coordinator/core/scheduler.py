@@ -300,11 +300,14 @@ class Scheduler:
             return False
         # The handshakes of a whole fleet take several seconds. A clinic that has been disconnected for longer
         # than two operation timeouts counts as down, not as reconnecting.
-        dropped_count = sum(
-            not member.is_connected and fleet.now - member.absent_since < 2 * OPERATION_TIMEOUT_S
+        dropped = [
+            member.name
             for member in fleet.members.values()
-        )
-        return dropped_count > max(1, len(fleet.members) // 10)
+            if not member.is_connected and fleet.now - member.absent_since < 2 * OPERATION_TIMEOUT_S
+        ]
+        # The loss of one domain says nothing about the coordinator's own link.
+        is_domain_lost = fleet.domains.is_one_domain(dropped) and 2 * len(dropped) < len(fleet.members)
+        return len(dropped) > max(1, len(fleet.members) // 10) and not is_domain_lost
 
     def _is_last_round(self) -> bool:
         return self._config.limit is not None and self._state.run_round_count >= self._config.limit
