@@ -23,9 +23,12 @@ conversion of every folded layer, and was not built.
   The simulation led to this in its first 40 schedules, through an oracle that did not know of the sharing.
 - The same schedules found an older bug: a revoked clinic that had not adopted its promotion kept the old version number.
 - The request awaited a cleanup between the record and its commit. The core had ended by then, and a successful change was answered with 503.
+- A clinic that had missed the converted version applied the next step to its old package of the same weights. It fell back to a download, but reported `step_rejected`.
+  It now deletes the packages that the new model cannot read.
+- The checks for under-triage recognised an acuity scale by its exact labels, so an appended label ended them. The spec now records that it extends one.
 - An unsaved masked contribution of the old shape would have stopped the rebuilt clinic at every start.
 
-After these fixes, `python -m benchmarks.schedules --replacement 130` found no violation in 324 replacements, 170 restored releases and 143 takeovers. Its models keep
+After these fixes, `python -m benchmarks.schedules --replacement 200 --first-seed 130` found no violation in 496 replacements, 290 restored releases and 214 takeovers. Its models keep
 their shapes and have no personal parts; `tests/cli/test_model_lifecycle.py` covers both on a real cluster.
 
 At 1,200 clinics, all have joined again 12 s after the commit, because each makes two handshakes: one learns of the model, and one opens the session. Sending `AdoptModel`

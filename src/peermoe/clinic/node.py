@@ -48,6 +48,7 @@ from peermoe.ledger.models import compute_models_digest
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.masking.primitives import KEY_BYTES, KeyPair
+from peermoe.model.conversion import keeps_encoding
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from peermoe.protocol.byte_limits import create_allowance, estimate_period_s
@@ -252,7 +253,11 @@ class ClinicNode:
             await self.context.tasks.cancel_tasks()
             self._seen_sequence = self._create_evidence().sequence
             self._served_numbers = self._create_evidence().versions
+            previous_spec = self.context.genesis.model
             self._create_model_parts(storage)
+            for expert in genesis.initial_digests:
+                if not keeps_encoding(previous_spec, genesis.model, expert):
+                    self.weights.delete_files(expert)
             self.context.link.api_tokens = link.api_tokens
             self.training.is_enabled &= not self.is_leaving
             self._dialer.limiter.set_allowance(create_allowance(genesis, self._dialer.limiter.period_s))

@@ -217,6 +217,10 @@ class WeightStore:
         if replica := self._replicas.get(expert):
             self.read_blob(expert, replica.package.id.blob_digest)
 
+    def delete_files(self, expert: int) -> None:
+        """Call before the first head. A step must not be applied to a package of another model."""
+        self._files[expert].delete_unused((), (), 0)
+
     def free_disk_space(self) -> bool:
         """Move one expert from the disk to memory. Return False if no expert has files."""
         experts = [expert for expert, files in self._files.items() if not files.is_empty]
