@@ -58,8 +58,11 @@ def time_round(network: SimulatedNetwork, clinic: GeneratedClinic) -> Iterator[t
         experts = view_experts(network)
         read_elapsed_ms()
         trainer.personalise_model(round_number, shared, experts.__getitem__)
+        yield "personalise", read_elapsed_ms()
+        trainer.personalise_model(round_number, shared, experts.__getitem__)
+        yield "personalise again", read_elapsed_ms()
         trainer.compute_signatures(shared, experts.__getitem__)
-        yield "personalise, and signatures", read_elapsed_ms()
+        yield "signatures", read_elapsed_ms()
         trainer.predict_batch(trainer.route_texts(clinic.test_texts, shared), shared, experts)
         yield "evaluate test.csv", read_elapsed_ms()
         note_count += arrival_count

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.model.deltas import find_bases
-from peermoe.model.neural.dense import compute_activations, compute_dense_deltas, compute_dense_logits
+from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits
 from tests.serving.chains import Chains
 
 EXPERT_BYTES, RESIDENT_COUNT = 2_200_000, 40
@@ -31,11 +31,9 @@ def test_factored_tensors_predict_and_train_as_the_weights_through_snapshots_and
         for tensors in (served.tensors, layout.view_tensors(served.weights)):
             logits = compute_dense_logits(inputs, tensors)
             results.append([logits.copy(), logits])
-            activations, labels = compute_activations(inputs, tensors), np.arange(10) % 5
             compute_dense_deltas(
                 inputs,
-                activations,
-                labels,
+                np.arange(10) % 5,
                 logits,
                 tensors,
                 find_bases(chains.genesis.model, 0, tensors),

@@ -42,9 +42,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# Merges wait for their last author, so a round's training precedes them, but no single prediction. A thread
-# cannot lower its niceness again, so the trainer has one thread for each priority, and uses one at a time.
-_URGENT_NICENESS, _BACKGROUND_NICENESS = 4, 10
+# A thread cannot lower its niceness again, so the trainer has one for each priority, and uses one at a time.
+# A fit or a long training yields to predictions. A short one must not queue behind a holder's uploads.
+_SHORT_TRAINING_NICENESS, _URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 4, 10
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
 
@@ -76,6 +76,10 @@ class Training:
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_BACKGROUND_NICENESS)
         self._urgent_worker = context.environment.create_worker("trainer", niceness=_URGENT_NICENESS)
+        is_short = getattr(trainer, "has_short_training", False)
+        self._training_worker = context.environment.create_worker(
+            "trainer", niceness=_SHORT_TRAINING_NICENESS if is_short else _URGENT_NICENESS
+        )
         self._trainer_lock = asyncio.Lock()
         self._personal = PersonalParts(trainer, create_trainer, context.genesis)
         self._has_exports = config.data_directory is not None
@@ -88,10 +92,14 @@ class Training:
         # Of the last fit, without its wait for the trainer.
         self.fit_duration_s = 0.0
 
-    async def run_trainer(self, function: Callable[[], T], *, is_urgent: bool = False) -> T:
+    async def run_trainer(
+        self, function: Callable[[], T], *, is_urgent: bool = False, is_training: bool = False
+    ) -> T:
+        worker = self._training_worker if is_training else self._urgent_worker if is_urgent else self._worker
+
         async def run_exclusively() -> T:
             async with self._trainer_lock:
-                return await (self._urgent_worker if is_urgent else self._worker).run_function(run_job)
+                return await worker.run_function(run_job)
 
         def run_job() -> T:
             with redact_trainer_errors():
@@ -197,7 +205,7 @@ class Training:
                 version,
             )
 
-        selection = await self.run_trainer(run_selection, is_urgent=True)
+        selection = await self.run_trainer(run_selection, is_training=True)
         self._used_experts = selection.usage.keys()
         self.reporter.set_used_experts(self._used_experts, is_reported=True)
         return selection
@@ -238,7 +246,7 @@ class Training:
                 self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))
 
         try:
-            await self.run_trainer(run_training, is_urgent=True)
+            await self.run_trainer(run_training, is_training=True)
         finally:
             flush_updates()
 

@@ -7,6 +7,8 @@ import fcntl
 import gc
 import json
 import logging
+import math
+import mmap
 import os
 import sys
 import threading
@@ -27,6 +29,8 @@ logger = logging.getLogger(__name__)
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _SHUTDOWN_TIMEOUT_S = 20.0
 _HEAP_TRIM_PERIOD_S = 2.0
+# Free pages that stay resident. A round's temporary arrays would otherwise fault again, at 2 to 5 us a page.
+_SPARE_HEAP_BYTES = 24 << 20
 
 
 class _JsonFormatter(logging.Formatter):
@@ -91,16 +95,32 @@ def configure_allocator() -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_ARENA_MAX, 1)
         set_option(_M_MMAP_THRESHOLD, 2 << 20)
-        # Room for several temporary arrays, whose pages would otherwise fault again in every prediction.
-        set_option(_M_TRIM_THRESHOLD, 8 << 20)
+        set_option(_M_TRIM_THRESHOLD, _SPARE_HEAP_BYTES)
+
+
+class _HeapStatistics(ctypes.Structure):
+    _fields_ = (("values", ctypes.c_size_t * 10),)
+
+
+def _measure_unallocated_bytes(library: ctypes.CDLL) -> float:
+    """Return the resident bytes outside the allocated blocks, or NaN if they are unknown."""
+    try:
+        library.mallinfo2.restype = _HeapStatistics
+        page_count = int(Path("/proc/self/statm").read_text().split()[1])
+    except (AttributeError, OSError):
+        return math.nan
+    _, _, _, _, mapped_bytes, _, _, heap_bytes, _, _ = library.mallinfo2().values
+    return float(page_count * mmap.PAGESIZE - mapped_bytes - heap_bytes)
 
 
 async def _trim_heap_periodically() -> None:
     """glibc returns only the top of its heap, so a node would keep the pages of its highest peak."""
-    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
-    while trim_heap:
+    library, baseline_bytes = ctypes.CDLL(None), -math.inf
+    while hasattr(library, "malloc_trim"):
         await asyncio.sleep(_HEAP_TRIM_PERIOD_S)
-        trim_heap(0)
+        if not _measure_unallocated_bytes(library) < baseline_bytes + _SPARE_HEAP_BYTES:
+            library.malloc_trim(0)
+            baseline_bytes = _measure_unallocated_bytes(library)
 
 
 def _write_pid_file(path: Path) -> None:

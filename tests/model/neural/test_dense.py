@@ -8,7 +8,7 @@ from peermoe.model.builtin.randomness import CODE_SCALE
 from peermoe.model.builtin.solver import compute_losses
 from peermoe.model.deltas import expand_change
 from peermoe.model.factors import FactoredMatrix, Factors
-from peermoe.model.neural.dense import compute_activations, compute_dense_deltas, compute_dense_logits
+from peermoe.model.neural.dense import compute_dense_deltas, compute_dense_logits, sum_activations
 from peermoe.model.neural.products import ShiftedCodes, round_inputs
 
 
@@ -36,7 +36,6 @@ def test_steps_learn_a_function_that_no_linear_model_has(bases):
         logits = compute_dense_logits(inputs, weights)
         deltas = compute_dense_deltas(
             inputs,
-            compute_activations(inputs, weights),
             labels,
             logits,
             weights,
@@ -74,7 +73,7 @@ def test_integer_products_equal_those_of_the_dense_weights(shift, is_rounded):
     )
     weights = {"hidden": hidden, "output": output}
     expected = np.maximum((rows * CODE_SCALE + left @ right) @ inputs.T, 0)
-    np.testing.assert_allclose(compute_activations(inputs, weights), expected, atol=1e-5, rtol=1e-5)
+    np.testing.assert_allclose(sum_activations(inputs, weights)[0], expected, atol=1e-5, rtol=1e-5)
     expected_logits = output @ expected * (6 / 700) ** 0.5
     np.testing.assert_allclose(compute_dense_logits(inputs, weights), expected_logits, atol=1e-5)
 

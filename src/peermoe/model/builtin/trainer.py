@@ -73,6 +73,7 @@ class _Solution(NamedTuple):
 
 class BuiltinTrainer(SamplingTrainer):
     has_stateless_fit = True
+    has_short_training = True
 
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.model.basis import Basis
 from peermoe.model.builtin.features import Indices
@@ -89,26 +90,32 @@ def create_zero_deltas(weights: Tensors, bases: Mapping[str, Basis]) -> dict[str
     return {name: Coordinates(np.zeros(shape, np.float32)) for name, shape in shapes.items()}
 
 
-def _differentiate_logits(activations: Vector, output: Vector, basis: Basis | None) -> Vector:
+def _differentiate_logits(is_active: NDArray[np.bool_], output: Vector, basis: Basis | None) -> Vector:
     """Return their derivatives by the input of each group of hidden units: (groups, labels, notes)."""
-    is_active = np.ascontiguousarray(activations > 0)
     if basis is None:
         return np.asarray(output.T[:, :, None] * is_active[:, None, :], np.float32)
     signed, groups = output * basis.signs, (np.flatnonzero(basis.groups == g) for g in range(basis.rank))
     return np.stack([signed.take(units, 1) @ is_active.take(units, 0).astype(np.float32) for units in groups])
 
 
-def compute_activations(inputs: Vector, weights: Tensors) -> Vector:
-    """Return the hidden layer's output, of shape (units, notes)."""
-    activations, scales = np.empty((len(inputs), len(weights["hidden"])), np.float32), compute_scales(inputs)
+def sum_activations(
+    inputs: Vector, weights: Tensors, basis: Basis | None = None
+) -> tuple[Vector, NDArray[np.bool_]]:
+    """Return the activations' sums in the groups of `basis`, and the active units. Each note has a column.
+
+    All activations of a step would take 10 MB, whose page faults cost more than their products.
+    """
+    unit_count, scales = len(weights["hidden"]), compute_scales(inputs)
+    features = np.empty((len(inputs), basis.rank if basis else unit_count), np.float32)
+    is_active = np.empty((unit_count, len(inputs)), bool)
     for rows, block in _iterate_activations(inputs / scales, weights["hidden"]):
-        np.multiply(block, scales[rows], out=activations[rows])
-    return activations.T
+        features[rows] = (basis.sum_groups(block) if basis else block) * scales[rows]
+        is_active[:, rows] = (block > 0).T
+    return features.T, is_active
 
 
 def compute_dense_deltas(
     inputs: Vector,
-    activations: Vector,
     labels: Indices,
     logits: Vector,
     weights: Tensors,
@@ -126,7 +133,7 @@ def compute_dense_deltas(
     scale, output = _get_scale(weights), weights["output"]
     hidden_basis, output_basis = bases.get("hidden"), bases.get("output")
     # Signed sums keep the inner products of the notes' activations on average, and so the precisions apply.
-    features = output_basis.sum_groups(activations.T).T if output_basis else activations
+    features, is_active = sum_activations(inputs, weights, output_basis)
     coordinates = output_basis.project_matrix(output) if output_basis else output
     # Prior and proximal term combine into one quadratic, centred on the decayed weights.
     decay = np.float32(prior / (3 * prior + proximal))
@@ -141,12 +148,12 @@ def compute_dense_deltas(
     # network, which needs only the Gram matrix of the inputs and no second pass over the weights.
     output = output + expand_change(output_delta, output_basis)
     probabilities = compute_probabilities(logits)
-    derivatives = _differentiate_logits(activations, output * scale, hidden_basis)
+    derivatives = _differentiate_logits(is_active, output * scale, hidden_basis)
     gradients = np.einsum("gln,ln->gn", derivatives, compute_residuals(probabilities, labels))
     changes = gradients @ (inputs @ inputs.T)
     squared_norm = float(np.vdot(changes, gradients))
     # A coordinate moves a whole group of units. Without its size in the norm, the linearisation would fail.
-    group_size = len(activations) / len(gradients)
+    group_size = len(is_active) / len(gradients)
     change = np.einsum("gln,gn->ln", derivatives, changes)
     curvature = compute_curvature(probabilities, change)
     hidden_precision = (

@@ -19,7 +19,6 @@ from peermoe.model.deltas import find_bases
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.neural import gate, personal_head
 from peermoe.model.neural.dense import (
-    compute_activations,
     compute_dense_deltas,
     compute_dense_logits,
     create_zero_deltas,
@@ -243,7 +242,6 @@ class NeuralTrainer(BuiltinTrainer):
         inputs = self._notes.get_routed(shared).inputs[rows]
         deltas = compute_dense_deltas(
             inputs,
-            compute_activations(inputs, weights),
             batch.labels[positions],
             logits,
             weights,
