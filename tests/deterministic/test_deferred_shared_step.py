@@ -1,12 +1,15 @@
 """A large sample's shared updates reach the coordinator only after the experts' merges."""
 
+from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model.protocol import SHARED
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
 
 def test_shared_updates_wait_for_the_merges_and_enter_the_same_round():
-    with open_network(0, 70, 2, shared_length=500) as network:
+    options = {"expert_count": 2, "shared_sample_size": 65}
+    settings = ModelSettings(model="synthetic", expert_bytes=280, options=options)
+    with open_network(0, 65, shared_length=500, settings=settings) as network:
         service, state, phases = find_active(network).service, network.get_context().state, set()
         version = state.get_head(SHARED).number
 
