@@ -18,10 +18,13 @@ from sklearn.metrics import f1_score, roc_auc_score
 from benchmarks.quality.datasets import Clinic, Dataset
 from benchmarks.quality.federated import ROUND_COUNT, create_network, predict_labels
 from peermoe.blobs.codec import DEFAULT_ENCODING
+from peermoe.cli.privacy import PrivacyOptions
 from peermoe.config import NoteFormat
 from peermoe.data.notes import read_notes
+from peermoe.enrolment.genesis import ModelSettings
 from peermoe.matching import DEFAULT_STRATEGY
 from peermoe.model.prediction import ABSTAINED, Predictions, concatenate_predictions
+from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import create_spec
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
@@ -91,8 +94,25 @@ def score_notes(
     }
 
 
+def create_private_spec(dataset: Dataset, arguments: argparse.Namespace) -> ModelSpec:
+    """The noise is rounded from NumPy's Gaussian, because exact samples would take two hours of CPU time."""
+    from peermoe.model.transformer import private_trainer
+
+    generator = np.random.default_rng(arguments.seed)
+    private_trainer.draw_noise = lambda budget, count: np.rint(
+        generator.normal(0, budget.noise_scale, count)
+    ).astype(np.int32)
+    options = PrivacyOptions(privacy_epsilon=arguments.privacy_epsilon, privacy_rounds=arguments.rounds)
+    overrides = options.create_overrides(len(dataset.clinics))
+    return ModelSettings(
+        model=arguments.model, labels=tuple(dataset.labels), options=arguments.options, **overrides
+    ).create_spec()
+
+
 def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedNetwork:
     spec = create_spec(arguments.model, dataset.labels, None, arguments.seed, arguments.options)
+    if arguments.privacy_epsilon:
+        spec = create_private_spec(dataset, arguments)
     settings = Settings(
         arguments.encoding,
         arguments.seed,
@@ -140,6 +160,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--paused-fraction", type=float, default=0.0)
+    parser.add_argument("--privacy-epsilon", type=float)
     parser.add_argument("--clinics", type=int, help="use only the first ones")
     parser.add_argument(
         "--validation", action="store_true", help="score a fifth of the training notes instead"
@@ -160,7 +181,7 @@ def prepare_dataset(arguments: argparse.Namespace) -> Dataset:
 def main() -> None:
     arguments = create_parser().parse_args()
     network = train_network(dataset := prepare_dataset(arguments), arguments)
-    if arguments.model == "transformer":
+    if arguments.model == "transformer" and not arguments.privacy_epsilon:
         print(json.dumps({"without_routed_experts": score_general_expert(network, dataset.scored_clinics)}))
 
 

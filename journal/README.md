@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Design review after the round redesign](design-review.md)
 - [Deterministic simulation](deterministic-simulation.md)
 - [The directed check](directed-check.md)
+- [Differential privacy](differential-privacy.md)
 - [Directed schedules after the byte limiter](hourly-directed-schedules.md)
 - [Enrolment, and the witnesses' bootstrap](enrolment.md)
 - [Every read of a ledger copy is verified](ledger-damage.md)

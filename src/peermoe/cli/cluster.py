@@ -8,6 +8,7 @@ import typer
 from peermoe.cli import options
 from peermoe.cli.conditions import Conditions
 from peermoe.cli.option_groups import expand_option_groups
+from peermoe.cli.privacy import PrivacyOptions
 from peermoe.cli.progress import LinePrinter
 from peermoe.errors import InputError
 from peermoe.testing.cluster.launcher import run_cluster
@@ -52,6 +53,7 @@ def start_cluster(
     fhir_source: options.FhirSourceOption = None,
     file_encoding: options.FileEncodingOption = "utf-8",
     matching: options.MatchingOption = None,
+    privacy: PrivacyOptions,
     conditions: Conditions,
     disk_limit_mb: options.DiskLimitOption = None,
     api_port: Annotated[
@@ -62,12 +64,14 @@ def start_cluster(
     """Start a coordinator and one process per clinic. SIGINT or SIGTERM stops every node."""
     if state.resolve().is_relative_to(data.resolve()):
         raise InputError(f"--state {state} is inside --data {data}, where it would be taken for a clinic")
+    clinics = list_clinics(data, require_links=conditions.emulate_links)
     cluster_options = ClusterOptions(
         state_directory=state.resolve(),
-        clinics=list_clinics(data, require_links=conditions.emulate_links),
+        clinics=clinics,
         model_overrides=options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary, masking
-        ),
+        )
+        | privacy.create_overrides(sum(clinic.link.role == "clinic" for clinic in clinics)),
         note_format=options.create_note_format(
             text_column, label_column, file_encoding, id_column=id_column, fhir_sources=fhir_source
         ),

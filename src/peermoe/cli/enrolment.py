@@ -15,6 +15,8 @@ import typer
 from peermoe.cli import options
 from peermoe.cli.node_api import load_coordinator_config
 from peermoe.cli.operation import describe_masking
+from peermoe.cli.option_groups import expand_option_groups
+from peermoe.cli.privacy import PrivacyOptions
 from peermoe.config import (
     ClinicConfig,
     CoordinatorConfig,
@@ -105,7 +107,9 @@ def _plan_witness_domains(domains: Sequence[str], witness_count: int | None) -> 
     return planned
 
 
+@expand_option_groups
 def create_network(
+    *,
     directory: DirectoryOption,
     host: Annotated[list[str], typer.Option(help="The coordinator's DNS name or IP. Repeat for standbys.")],
     name: Annotated[str, typer.Option(help="The network's name.")] = "peermoe",
@@ -154,6 +158,7 @@ def create_network(
     encoding: options.EncodingOption = None,
     masking: options.MaskingOption = None,
     seed: options.SeedOption = None,
+    privacy: PrivacyOptions,
     from_export: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Start from this exported model, with its settings.")
     ] = None,
@@ -177,7 +182,8 @@ def create_network(
     settings = ModelSettings(
         **options.parse_model_overrides(
             model, model_options, labels, expert_size, encoding, seed, vocabulary, masking
-        ),
+        )
+        | privacy.create_overrides(rounds.minimum_clinics),
         columns=declare_columns(text_column or (), column or (), {}),
     )
     if from_export and any(
@@ -221,6 +227,11 @@ def create_network(
         "within its allowance. Larger experts or a shorter round interval shorten that.\n"
         + describe_masking(genesis.is_masked, genesis.encoding)
     )
+    if budget := genesis.model.privacy:
+        typer.echo(
+            f"Differential privacy: training ends for good after round {budget.round_count}, at epsilon "
+            f"{budget.epsilon:g}. Each round needs {budget.min_clinic_count} clinics."
+        )
     for region in domains:
         names = (
             item

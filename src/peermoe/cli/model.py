@@ -19,7 +19,7 @@ from peermoe.enrolment.genesis import ModelSettings, compute_initial_digests
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import ModelDescription
 from peermoe.model.acuity import find_urgent_indices
-from peermoe.model.conversion import keeps_weights, list_changes
+from peermoe.model.conversion import check_replaceable, keeps_weights, list_changes
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import OPTIONS_TYPES, PACKAGED_MODELS, set_training_options
 
@@ -129,7 +129,9 @@ def _inherit_settings(old: ModelSpec, overrides: dict[str, Any]) -> ModelSetting
 
 
 def _fetch_model(find_api: Callable[[], NodeApi]) -> _CurrentModel:
-    return msgspec.json.decode(find_api().send_request("GET", "/v1/models/current"), type=_CurrentModel)
+    current = msgspec.json.decode(find_api().send_request("GET", "/v1/models/current"), type=_CurrentModel)
+    check_replaceable(current.model.spec)
+    return current
 
 
 def _post_request(find_api: Callable[[], NodeApi], path: str, body: object) -> Any:

@@ -71,6 +71,14 @@ def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
         f"Contributions: {status.saved_contribution_count} of {status.expected_contribution_count} saved in "
         f"this round, {status.unmerged_contribution_count} unmerged",
         describe_masking(status.is_masked, status.encoding),
+        *(
+            [
+                f"Differential privacy: epsilon {status.privacy_epsilon_spent:.3g} of "
+                f"{status.privacy_epsilon:g} is spent"
+            ]
+            if status.privacy_epsilon
+            else []
+        ),
         f"Under-replicated blobs: {status.under_replicated_count}",
         f"Server bytes since the start: {format_bytes(status.server_bytes)}; the allowance is "
         f"{format_bytes(status.allowance_bytes)} a round",

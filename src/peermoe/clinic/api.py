@@ -248,6 +248,8 @@ class ClinicApi:
         context, expert = self._context, self._parse_expert(request)
         if expert == SHARED:
             raise RefusalError("unknown_expert", "the shared parts take no contributions")
+        if context.genesis.model.privacy:
+            raise RefusalError("bad_request", "a network with differential privacy takes no contributions")
         query = decode_query(request, _ContributionQuery)
         body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
         data = await context.worker.run_sized(len(body), self._encode_delta, body)

@@ -31,6 +31,7 @@ from peermoe.protocol.control import (
     Welcome,
 )
 from peermoe.protocol.short_hello import abbreviate_hello
+from peermoe.protocol.withholding import MessageFilter, withhold_fields
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.transport.allowance import HANDSHAKE_BYTES
 from peermoe.transport.connection import Connection
@@ -52,7 +53,8 @@ _MAX_DECLARED_COUNT = 4096
 
 
 class CoordinatorLink:
-    def __init__(self, dialer: CoordinatorDialer, addresses: Sequence[str]) -> None:
+    def __init__(self, dialer: CoordinatorDialer, addresses: Sequence[str], is_private: bool = False) -> None:
+        self._filter = MessageFilter() if is_private else None
         self.dialer = dialer
         self.connection: Connection | None = None
         self.joined_sequence: int | None = None
@@ -189,6 +191,10 @@ class CoordinatorLink:
         """Send within `delay_s`, unless the limiter delays it. Senders repeat their messages on Welcome."""
         if self.connection is None:
             return
+        if self._filter:
+            if (filtered := self._filter.filter_message(message)) is None:
+                return
+            message = filtered
         if (key := _get_optional_key(message)) is not None and (
             key in self._optional_messages or not self._pay_for_message(self.connection, message)
         ):
@@ -292,7 +298,10 @@ class CoordinatorLink:
         self._declared.clear()
         self.changed.notify_waiters()
         if chosen:
-            hello, self._hello_digests = abbreviate_hello(self._create_hello())
+            self._filter, complete = self._filter and MessageFilter(), self._create_hello()
+            hello, self._hello_digests = abbreviate_hello(
+                withhold_fields(complete) if self._filter else complete
+            )
             chosen.send_notification(link.OpenSession(link.compress_frame(hello)))
 
     def _flush_messages(self) -> None:

@@ -52,6 +52,7 @@ from peermoe.model.conversion import keeps_encoding
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from peermoe.protocol.byte_limits import create_allowance, estimate_period_s
+from peermoe.protocol.withholding import REFUSED_CALLS
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.local_model import LocalModel
@@ -179,7 +180,7 @@ class ClinicNode:
         )
         exchange.read_public = self._read_public_blob
         witness_name = environment.network.load_identity(config.witness).name if config.witness else None
-        link = CoordinatorLink(self._dialer, config.coordinator_addresses)
+        link = CoordinatorLink(self._dialer, config.coordinator_addresses, bool(genesis.model.privacy))
         key_pair = KeyPair(environment.get_random_bytes(KEY_BYTES))
         self.context = context = ClinicContext(
             name,
@@ -479,6 +480,10 @@ class _CoordinatorHandler:
 
     def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
         node, request = self._node, _COORDINATOR_REQUEST_DECODER.decode(body)
+        if node.context.genesis.model.privacy and isinstance(request, REFUSED_CALLS):
+            raise RefusalError(
+                "withheld", "with differential privacy, a clinic reports nothing about its notes"
+            )
         if isinstance(request, control.SumMasks):
             return node.rounds.shared_updates.serve_mask_sum(request)
         if isinstance(request, control.CompareRelease):

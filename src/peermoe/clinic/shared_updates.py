@@ -27,7 +27,7 @@ class SharedUpdates:
         self._aggregator = create_aggregator(context.genesis.model)
         # An update has at most twice the bytes of the shared parts, plus 4 KiB.
         max_element_count = context.layout.shared.file_size // 2 + 1024
-        self._unmasker = Unmasker(context.key_pair, max_element_count)
+        self._unmasker = Unmasker(context.key_pair, max_element_count, context.genesis.model.privacy or None)
         self.unmasking_key = self._unmasker.public_key
         # One thread, so that the unmasker's check and its record of a round are atomic.
         self._worker = context.environment.create_worker("masks", niceness=_NICENESS)

@@ -11,6 +11,7 @@ from peermoe.coordinator.witness_addition import list_ready_witnesses
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.losses import describe_loss
+from peermoe.ledger.privacy_budget import get_spent_epsilon
 from peermoe.model.layout import ModelLayout
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
@@ -146,6 +147,8 @@ class Monitor:
             is_paused=state.is_paused,
             encoding=state.genesis.encoding,
             is_masked=state.genesis.is_masked,
+            privacy_epsilon=budget.epsilon if (budget := state.genesis.model.privacy) else None,
+            privacy_epsilon_spent=get_spent_epsilon(state),
             disk_fault=service.archive.disk_fault,
             version_mismatch=service.ledger.describe_version_mismatch(),
         )

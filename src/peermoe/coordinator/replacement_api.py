@@ -19,6 +19,7 @@ from peermoe.ledger.models import compute_model_id, describe_model, set_model
 from peermoe.ledger.records import ModelDescription, ReleaseCreated
 from peermoe.ledger.state import LedgerState
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
+from peermoe.model.conversion import check_replaceable
 from peermoe.protocol.byte_limits import check_model_size
 from peermoe.protocol.control import CheckModel
 
@@ -103,6 +104,7 @@ class ReplacementApi:
         view, rounds = self._service.get_core().view, self._service.config.rounds
         old, spec = view.state.genesis.model, model.spec
         try:
+            check_replaceable(old, spec)
             if spec.expert_count != old.expert_count or bool(spec.frozen_shapes) != bool(old.frozen_shapes):
                 raise InputError(
                     f"the model has {spec.expert_count} experts and {len(spec.frozen_shapes or ())} frozen "

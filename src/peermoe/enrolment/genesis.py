@@ -16,7 +16,9 @@ from peermoe.data.schema import check_columns
 from peermoe.errors import InputError
 from peermoe.ledger.membership import count_shortfall
 from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.model import transformer
 from peermoe.model.layout import Layout, ModelLayout
+from peermoe.model.privacy import PrivacySettings
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
 from peermoe.model.registry import BUILTIN_MODEL, PACKAGED_MODELS, create_aggregator, create_spec, load_model
 from peermoe.storage.files import replace_file
@@ -37,6 +39,7 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
     vocabulary: Vocabulary | None = None
     # The free text first. A local cluster from before 0.3.0 has stored only names.
     columns: tuple[Column | str, ...] = ()
+    privacy: PrivacySettings | None = None
 
     @property
     def factory(self) -> str | None:
@@ -47,8 +50,29 @@ class ModelSettings(msgspec.Struct, frozen=True, kw_only=True):
         index_labels(self.labels)
         check_columns([resolve_column(column).name for column in self.columns])
         get_encoding(self.encoding)
-        spec = create_spec(self.model, self.labels, self.expert_bytes, self.seed, self.options, self.columns)
+        spec = (
+            self._create_private_spec()
+            if self.privacy
+            else create_spec(
+                self.model, self.labels, self.expert_bytes, self.seed, self.options, self.columns
+            )
+        )
         return msgspec.structs.replace(spec, vocabulary=self.vocabulary or spec.vocabulary)
+
+    def _create_private_spec(self) -> ModelSpec:
+        if self.model != transformer.MODEL_NAME:
+            raise InputError(f"--privacy-epsilon needs --model {transformer.MODEL_NAME}, got {self.model!r}")
+        if not self.masking or self.encoding != DEFAULT_ENCODING:
+            raise InputError("--privacy-epsilon needs masks; omit --no-masking and --encoding")
+        if self.columns[1:]:
+            raise InputError(
+                "--privacy-epsilon supports no structured columns, whose quantiles have no noise"
+            )
+        names = [resolve_column(column).name for column in self.columns]
+        # No expert trains, so by default each has only one layer.
+        return transformer.create_spec(
+            self.labels, self.expert_bytes or 1, self.seed, self.options, names, self.privacy
+        )
 
 
 def list_witness_names(count: int) -> list[str]:

@@ -26,6 +26,8 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
     file = ModelFile(export_file)
     file.verify_tensors()
     spec = file.spec
+    if settings.privacy or spec.privacy:
+        raise InputError("--from-export supports neither --privacy-epsilon nor a private network's export")
     if spec.name not in PACKAGED_MODELS:
         if settings.factory is None:
             raise InputError(

@@ -25,6 +25,7 @@ from peermoe.model.aggregation import (
     derive_dither_seeds,
     is_sum_concealing,
 )
+from peermoe.model.privacy import PrivacyBudget
 
 UNMASKER_COUNT: Final = SHARE_COUNT
 
@@ -81,7 +82,10 @@ def mask_values(
 class Unmasker:
     """Its key exists only in memory, so after a restart it cannot answer for the same round again."""
 
-    def __init__(self, key_pair: KeyPair, max_element_count: int) -> None:
+    def __init__(
+        self, key_pair: KeyPair, max_element_count: int, budget: PrivacyBudget | None = None
+    ) -> None:
+        self._budget = budget
         self._key_pair = key_pair
         self.public_key = key_pair.public_key
         self._max_element_count = max_element_count
@@ -103,6 +107,16 @@ class Unmasker:
         )
         if not (is_well_formed and is_sum_concealing(multipliers := np.array(terms.multipliers, np.uint32))):
             raise RefusalError("forbidden", "a sum needs three distinct updates of comparable weight")
+        if (budget := self._budget) and (
+            len(multipliers) < budget.min_clinic_count
+            or (multipliers != 1).any()
+            or terms.round > budget.round_count
+        ):
+            message = (
+                f"a private sum needs {budget.min_clinic_count} updates with multipliers of 1, "
+                f"in rounds 1 to {budget.round_count}"
+            )
+            raise RefusalError("forbidden", message)
         seed_pairs = [self._open_envelope(envelope, terms.round) for envelope in terms.envelopes]
         self._answered_round, self._answered_hash = terms.round, terms_hash
 

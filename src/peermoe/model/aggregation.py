@@ -29,6 +29,8 @@ _MAX_DITHER: Final = SHARE_COUNT * _DITHER_TERM_COUNT // 2
 # With the dither, their product is below 2^31, so a sum never overflows.
 _MAX_VALUE: Final = 2**15 - 1 - _MAX_DITHER
 _MAX_MULTIPLIER_SUM: Final = 2**16
+# What an update of int32 declares. No vector of them has a larger norm.
+_INTEGER_NORM: Final = 2.0**48
 
 
 class UpdateHeader(NamedTuple):
@@ -48,6 +50,12 @@ class SumPlan(NamedTuple):
 
 def quantise_update(layout: Layout, update: SharedUpdate) -> tuple[UpdateHeader, Residues]:
     """Raises ValueError if `update` differs from `layout` or is not finite."""
+    if {tensor.dtype for tensor in update.tensors.values()} == {np.dtype(np.int32)}:
+        summary = UpdateSummary(update.example_count, dict.fromkeys(layout.shapes, _INTEGER_NORM), {})
+        integers = np.concatenate(
+            [update.tensors[name].reshape(shape).ravel() for name, shape in layout.shapes.items()]
+        )
+        return UpdateHeader(summary, [0] * len(layout.shapes)), integers.view(np.uint32)
     vector = layout.flatten_tensors(update.tensors).astype(np.float64)
     scalars = {name: float(value) for name, value in update.scalars.items()}
     if update.example_count < 1 or len(scalars) > MAX_SCALAR_COUNT:
@@ -94,7 +102,9 @@ def plan_sums(
         terms = tensor_weights * scales
         if not (np.isfinite(terms).all() and terms.min() >= 0):
             raise ValueError(f"the weights of tensor {name!r} are negative or not finite")
-        if np.count_nonzero(terms) >= MIN_TERM_COUNT:
+        if np.asarray(weights[name]).dtype == np.uint32:
+            multipliers[:, index], units[index] = weights[name], 1.0
+        elif np.count_nonzero(terms) >= MIN_TERM_COUNT:
             terms = np.minimum(terms, MAX_TERM_RATIO * np.sort(terms)[-MIN_TERM_COUNT])
             # The largest weight times a power of two. Equal weights then stay exactly equal, whereas the
             # rounding error of a multiplier would identify its clinic's counts.

@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
+from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.builtin.column_statistics import TENSOR_PREFIX as COLUMN_PREFIX
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Vector
@@ -91,3 +92,10 @@ def _list_settings(spec: ModelSpec) -> dict[str, object]:
 def _format_value(value: object) -> str:
     text = "unset" if value is None else str(value).lower() if isinstance(value, bool) else str(value)
     return text if len(text) <= _MAX_VALUE_LENGTH else f"{text[:_MAX_VALUE_LENGTH]}..."
+
+
+def check_replaceable(*specs: ModelSpec) -> None:
+    if any(spec.privacy for spec in specs):
+        raise InputError(
+            "a model with differential privacy is fixed by `init`, because its budget covers only that model"
+        )

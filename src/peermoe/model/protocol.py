@@ -13,6 +13,7 @@ from peermoe.columns.migration import resolve_column
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.factors import Coordinates, Factors
 from peermoe.model.fingerprint import Fingerprint
+from peermoe.model.privacy import PrivacyBudget
 from peermoe.text import Vocabulary
 
 Vector = NDArray[np.float32]
@@ -77,6 +78,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     extends_acuity: bool | msgspec.UnsetType = msgspec.UNSET
     # Of a custom model's code. It is measured for a new network, unless the model sets it.
     fingerprint: Fingerprint | msgspec.UnsetType = msgspec.UNSET
+    # Set if the network trains with differential privacy.
+    privacy: PrivacyBudget | msgspec.UnsetType = msgspec.UNSET
     # True if every clinic can compute the initial weights; otherwise they spread through peers.
     seeded: bool = True
     seed: int = 0
@@ -132,6 +135,7 @@ class SharedUpdate:
 
     `tensors` are masked, and at most twice the size of the shared parts, plus 4 KiB. Each is rounded to 16
     bits relative to its largest value. Their norms, `example_count` and `scalars` travel in clear.
+    Tensors of int32 are instead sent as they are and without their norms, and need integer weights.
     """
 
     tensors: Tensors
@@ -224,7 +228,7 @@ class SharedAggregator(Protocol):
 
     def weigh_updates(
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary]
-    ) -> Mapping[str, NDArray[np.float64]]:
+    ) -> Mapping[str, NDArray[Any]]:
         """Return, per tensor name, a non-negative weight for each of at least three summaries."""
 
     def apply_sums(

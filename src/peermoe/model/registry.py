@@ -24,10 +24,12 @@ from peermoe.model.fingerprint import describe_code_mismatch
 from peermoe.model.frozen import InlineModel, inline_frozen_shapes
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.neural import spec as neural_spec
+from peermoe.model.privacy import import_opendp
 from peermoe.model.probe import measure_fingerprint
 from peermoe.model.protocol import Model, ModelSpec, SharedAggregator
 from peermoe.model.storage_model import StorageModel
 from peermoe.model.transformer import options as transformer_options
+from peermoe.model.transformer.private_gradient import PrivateAggregator
 from peermoe.text import Vocabulary, read_vocabulary
 from peermoe.text.vocabulary import WORD_PATTERN, find_word_kind, fold_word
 
@@ -154,6 +156,8 @@ def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
         # A network that starts from this clinic's export must tell the clinic's setting from the network's.
         spec = msgspec.structs.replace(spec, vocabulary=msgspec.structs.replace(vocabulary, network=network))
     spec = spec.apply_local_units(config.notes.columns)
+    if spec.privacy:
+        import_opendp()
     if spec.name in PACKAGED_MODELS:
         # During a replacement, a clinic needs the encoders of two models.
         if (encoder := config.encoder_directory) and (encoder / spec.name).is_dir():
@@ -202,6 +206,8 @@ def _create_model(spec: ModelSpec, factory: str | None) -> Model:
 
 def create_aggregator(spec: ModelSpec) -> SharedAggregator:
     """Needs no custom code, so a coordinator never imports a model's framework."""
+    if spec.privacy:
+        return PrivateAggregator(spec.privacy)
     if spec.name == neural.MODEL_NAME:
         return neural.NeuralAggregator(spec)
     if spec.name == transformer.MODEL_NAME:

@@ -123,6 +123,9 @@ class Status(msgspec.Struct, kw_only=True):
     encoding: str = ""
     # Whether trainers' expert updates are masked. API deltas never are.
     is_masked: bool = False
+    # Each note's budget, and what the rounds have used of it. None without differential privacy.
+    privacy_epsilon: float | None = None
+    privacy_epsilon_spent: float | None = None
     # Whether the witnesses have confirmed, during this request, that no other coordinator has taken over.
     is_confirmed: bool = False
     # While frames wait for the byte limiter: about how long until the clinics have gained the tokens.

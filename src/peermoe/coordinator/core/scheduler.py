@@ -25,6 +25,7 @@ from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.coordinator.core.stragglers import StragglerTimer
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.privacy_budget import is_budget_spent
 from peermoe.ledger.records import RoundClosed, RoundOpened, RoundRequested
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.protocol.byte_limits import compute_deadline
@@ -105,6 +106,8 @@ class Scheduler:
         return self._state.run_round_count - self._state.is_round_open if self._is_same_run() else 0
 
     def has_training_left(self) -> bool:
+        if is_budget_spent(self._state):
+            return False
         return self._config.limit is None or self.count_run_rounds() < self._config.limit
 
     def get_wall_time(self) -> float:
@@ -123,7 +126,7 @@ class Scheduler:
         if self._state.is_paused:
             raise RefusalError("training_stopped", "training is paused; run `peermoe resume` first")
         if not self.has_training_left() or (self._is_same_run() and self._is_last_round()):
-            raise RefusalError("training_stopped", f"the limit of {self._config.limit} rounds is reached")
+            raise RefusalError("training_stopped", self._describe_limit())
         if self._requested_round != number:
             self._context.outbox.append_record(RoundRequested(round=number))
         self._requested_round = number
@@ -339,14 +342,25 @@ class Scheduler:
         if not self.has_training_left():
             is_due = self._fleet.now >= self._next_open_at
             if not (is_due and self._has_unmerged_work()):
-                return f"the limit of {self._config.limit} rounds is reached"
+                return self._describe_limit()
         elif self._fleet.now < self._next_open_at and self._requested_round <= self._state.round_number:
             return f"the next round opens in {self._next_open_at - self._fleet.now:.0f} s"
         elif self._awaits_reconnections():
             return "the clinics are reconnecting"
         elif self.shared_sample_size is None:
             return "loading the shared parts"
+        elif budget := self._state.genesis.model.privacy:
+            # The round would spend its part of the budget without a sum.
+            live = self._fleet.list_live_members()
+            count = sum(bool(member.health and member.health.is_training) for member in live)
+            if count < budget.min_clinic_count:
+                return f"{count} of the {budget.min_clinic_count} clinics that share the noise are live"
         return ""
+
+    def _describe_limit(self) -> str:
+        if is_budget_spent(self._state):
+            return "the privacy budget is spent"
+        return f"the limit of {self._config.limit} rounds is reached"
 
     def _has_unmerged_work(self) -> bool:
         """Whether a further round would merge a saved contribution."""

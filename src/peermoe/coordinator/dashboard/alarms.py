@@ -59,7 +59,7 @@ def describe_alarm(
             "Otherwise a head is replaced by earlier weights, a contribution is retired, and a release must "
             "be deleted."
         )
-    trainers = [health for health in live_reports if health.is_training]
+    trainers = [health for health in live_reports if health.is_training and not status.privacy_epsilon]
     if trainers and all(not item.note_count or item.export_problem in _FATAL_PROBLEMS for item in trainers):
         # A clinic keeps its notes in memory while its exports are unreadable.
         exception = ", except on notes read earlier" if any(health.note_count for health in trainers) else ""

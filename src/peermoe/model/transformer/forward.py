@@ -17,12 +17,18 @@ from peermoe.model.transformer.weights import Expert
 _SHARE: Final = np.float32(0.5)
 
 
+def _get_term_weights(shared: Tensors, general: Expert) -> Vector:
+    """A private network trains them as a shared part."""
+    weights: Vector = (shared if TERM_WEIGHTS in shared else general)[TERM_WEIGHTS]
+    return weights
+
+
 def compose_encoder_head(design: TermDesign, shared: Tensors, general: Expert) -> tuple[Vector, Vector]:
     """Return the weights of the centred features, and the rest of the logits, of shape (labels, notes).
 
     The encoder reads no numbers or codes of columns, so its logits include their terms.
     """
-    offsets = design.select_terms(design.is_column_term).multiply_weights(general[TERM_WEIGHTS])
+    offsets = design.select_terms(design.is_column_term).multiply_weights(_get_term_weights(shared, general))
     offsets += (shared[initial_head.BIAS] + general[HEAD_BIAS])[:, None]
     return shared[initial_head.WEIGHT] + general[HEAD_WEIGHT], offsets
 
@@ -33,7 +39,7 @@ def compose_head(
     """Like `compose_encoder_head`, for the experts that every note reads and those of `routes`."""
     general, *others = map(load_expert, (*list_common_experts(shared), *routes))
     head, offsets = (_SHARE * part for part in compose_encoder_head(design, shared, general))
-    offsets += _SHARE * design.multiply_weights(general[TERM_WEIGHTS])
+    offsets += _SHARE * design.multiply_weights(_get_term_weights(shared, general))
     for other in others:
         head += other[HEAD_WEIGHT]
         offsets += other[HEAD_BIAS][:, None]
@@ -56,4 +62,6 @@ def replace_encoder_logits(
 ) -> Vector:
     """Give the term model the general head's share of `logits`. Cohorts' and personal corrections stay."""
     head, offsets = compose_encoder_head(design, shared, general)
-    return logits + _SHARE * (design.multiply_weights(general[TERM_WEIGHTS]) - head @ features.T - offsets)
+    return logits + _SHARE * (
+        design.multiply_weights(_get_term_weights(shared, general)) - head @ features.T - offsets
+    )

@@ -11,6 +11,7 @@ import numpy as np
 from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
+from peermoe.model.privacy import PrivacySettings, create_budget
 from peermoe.model.protocol import SHARED, ModelSpec, Rank, Tensors, Trainer
 from peermoe.model.transformer import initial_head, share
 from peermoe.model.transformer.files import find_encoder_files
@@ -48,12 +49,13 @@ def create_spec(
     seed: int = 0,
     options: Mapping[str, object] | None = None,
     columns: Sequence[str] = (),
+    privacy: PrivacySettings | None = None,
 ) -> ModelSpec:
     """Needs the encoder, to pin its digest. An expert has the number of layers nearest `expert_bytes`."""
     expert_bytes = _DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
     if expert_bytes > _MAX_EXPERT_BYTES:
         raise InputError(f"the expert size must be at most {_MAX_EXPERT_BYTES} bytes, got {expert_bytes}")
-    label_count, is_blend = len(labels), len(labels) <= _MAX_BLEND_LABEL_COUNT
+    label_count, is_blend = len(labels), len(labels) <= _MAX_BLEND_LABEL_COUNT and not privacy
     parsed = parse_options({**(_BLEND_DEFAULTS if is_blend else {}), **(options or {})})
     spec = builtin.create_spec(labels, _BUILTIN_EXPERT_BYTES if is_blend else None, seed, None, columns)
     files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
@@ -73,6 +75,11 @@ def create_spec(
     )
     # Without a blend, the gate reads only the label count from the built-in model's classifier.
     shared_shapes |= {share.EVIDENCE: share.SHARES.shape} if is_blend else {"linear": (label_count, 1)}
+    if privacy:
+        from peermoe.model.transformer.private_trainer import measure_feature_norm
+
+        spec = msgspec.structs.replace(spec, privacy=create_budget(privacy, measure_feature_norm(encoder)))
+        shared_shapes[TERM_WEIGHTS] = (label_count * bucket_count,)
     head_shapes = {HEAD_WEIGHT: (label_count, encoder.width), HEAD_BIAS: (label_count,)}
     head_shapes |= spec.expert_shapes if is_blend else {}
     general_ranks = dict.fromkeys(encoder.matrix_names, Rank(1, parsed.general_rank))
@@ -132,8 +139,11 @@ class TransformerModel:
 
     def create_trainer(self, clinic: str) -> Trainer:
         from peermoe.model.transformer.blend import BlendedTrainer
+        from peermoe.model.transformer.private_trainer import PrivateTrainer
         from peermoe.model.transformer.trainer import TransformerTrainer
 
+        if self.spec.privacy:
+            return PrivateTrainer(self.spec, clinic, self._composer)
         trainer_type = BlendedTrainer if BUILTIN_WEIGHTS in self.spec.expert_shapes else TransformerTrainer
         return trainer_type(self.spec, clinic, self._composer)
 

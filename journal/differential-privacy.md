@@ -1,0 +1,28 @@
+# Differential privacy
+
+Masks hide an update from its holders, but a sum of three clinics still lets a guessed note be tested at an AUC of 0.7 ([privacy.md](../docs/privacy.md#the-two-note-rule)).
+The aim was a guarantee for each note that covers everything that leaves a clinic, with the fewest mechanisms that could be wrong.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which sum | The shared parts': one a round, over all clinics, without late terms. Unmaskers already answer once a round. | Experts' batches. Each holder group opens its own, down to three authors, with multipliers that follow from counts and norms. Every batch would need the whole noise, and momentum would reuse an author's earlier noise. |
+| What trains | One linear layer on frozen features and hashed terms, on all notes. A note's gradient is an outer product, so its norm costs nothing. | The upper layers. A round affords 128 notes a clinic, and a small batch has no less noise than a full one unless its sampling is secret and accounted. Not measured. |
+| The counter | The ledger's round number, which clinics and unmaskers check too | A count for each note. Notes have no identity in the ledger, and a clinic's disk may be old. So new notes get no budget of their own. |
+| The noise | OpenDP's exact discrete Gaussian, added to integers modulo 2^32 | Floating-point noise before each clinic's rounding to 16 bits. The sum of rounded terms is not a function of the noisy sum, so the Gaussian's guarantee would not carry over. |
+| The accountant | OpenDP's zero-concentrated one, which also holds for sums of discrete Gaussians | The exact bound for a continuous Gaussian would save 6% of the noise (calculated). |
+| Other fields | One table of constants at the link (`protocol/withholding.py`), and a test that classifies every field | Noised counts and scores, each of which would take a part of the budget |
+
+The price is that a private network is no mixture of experts, and that its updates pass through the coordinator. They used 0.08% of a full-model exchange with 12 clinics.
+
+## What would have broken the guarantee
+
+- **A sample of a large clinic's notes.** One more note changes which others are drawn, so all notes train.
+- **Batched encoding.** Padding changes the other notes' rounding errors, and a few of their quantised features with them. Each note is encoded alone, at 14 ms instead of about 4.
+  The logits are exact for the same reason.
+- **Hash collisions within a note.** Two terms in one bucket have a larger norm than the two apart, so they are added before the clipping.
+- **The digest of an approved model.** It covers the personal parts, which are a deterministic function of the notes. They now include a random salt.
+- **A repeated `Health` message.** Even with constant fields, it showed when an export changed.
+- **A member's own noise,** which it can subtract. The smallest sum less one clinic has the whole noise.
+- **`accept-loss`,** after which round numbers can repeat. It spends the whole budget.

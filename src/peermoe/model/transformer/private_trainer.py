@@ -1,0 +1,137 @@
+"""One clinic's side of a private network: the encoder is frozen, and only a noisy gradient is derived."""
+
+import secrets
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Final
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from peermoe.columns import join_words
+from peermoe.model.prediction import UNTRAINED_MODEL
+from peermoe.model.privacy import draw_noise
+from peermoe.model.protocol import (
+    ExpertLoader,
+    ExpertUpdate,
+    HeldOutScore,
+    ModelSpec,
+    RoutedBatch,
+    SharedUpdate,
+    Signature,
+    Tensors,
+    Vector,
+)
+from peermoe.model.sampling import NoteSample
+from peermoe.model.transformer import private_gradient
+from peermoe.model.transformer.cohort import list_common_experts
+from peermoe.model.transformer.encoder import Encoder, LayerWeights
+from peermoe.model.transformer.options import TERM_WEIGHTS
+from peermoe.model.transformer.terms import create_design
+from peermoe.model.transformer.trainer import TrainingNotes, TransformerTrainer
+from peermoe.model.transformer.weights import WeightComposer
+from peermoe.progress import ProgressCallback
+
+_BLOCK_LENGTH: Final = 2048
+_PUBLIC_TEXT: Final = "54 yo f was carrying boxes at home when she felt dizzy and fell, now has hip pain"
+# A personal tensor of random bytes. Without it, the ledger's digest of an approved model would confirm a
+# guess of the personal parts, and so of the notes.
+_SALT: Final = "salt"
+
+
+@torch.no_grad()
+def encode_text(encoder: Encoder, text: str) -> Vector:
+    """In a batch, the other texts would change the padding, and with it this one's rounding errors."""
+    weights = LayerWeights(encoder.parameters, {}, False)
+    return encoder.compute_features(encoder.tokenize_texts([text]), weights)[0].numpy()
+
+
+def measure_feature_norm(encoder: Encoder) -> float:
+    return float(f"{np.linalg.norm(encode_text(encoder, _PUBLIC_TEXT)):.2g}")
+
+
+def _create_salt() -> Vector:
+    return np.frombuffer(secrets.token_bytes(32), np.uint8).astype(np.float32)
+
+
+class _PrivateNotes(TrainingNotes):
+    blocks: list[private_gradient.NoteBlock]
+
+
+class PrivateTrainer(TransformerTrainer):
+    def __init__(self, spec: ModelSpec, clinic: str, composer: WeightComposer) -> None:
+        assert spec.privacy
+        self._budget, self._salt = spec.privacy, _create_salt()
+        self._encoded_texts: dict[str, NDArray[np.int8]] = {}
+        self._blocks: list[private_gradient.NoteBlock] = []
+        super().__init__(spec, clinic, composer)
+        # All notes train, because one further note would change which others a sample has.
+        self.batch_length = 1 << 40
+
+    def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> TrainingNotes:
+        notes = _PrivateNotes(*super().prepare_sample(sample, on_progress))
+        notes.blocks, encoded = [], dict[str, NDArray[np.int8]]()
+        shared = {name: np.zeros(shape, np.float32) for name, shape in self._spec.shared_shapes.items()}
+        for start in range(0, len(sample.texts), _BLOCK_LENGTH):
+            rows, features = slice(start, start + _BLOCK_LENGTH), []
+            for index, text in enumerate(map(join_words, sample.texts[rows]), start):
+                on_progress("encoding notes", index, len(sample.texts))
+                if (row := encoded.get(text, self._encoded_texts.get(text))) is None:
+                    exact = encode_text(self._composer.encoder, text)
+                    row = private_gradient.quantise_features(exact, self._budget)
+                features.append(encoded.setdefault(text, row))
+            routed = self._builtin.route_texts(sample.texts[rows], shared)
+            design = create_design(routed, np.arange(len(features)), shared)
+            notes.blocks.append(
+                private_gradient.create_block(np.array(features), design, sample.labels[rows])
+            )
+        self._encoded_texts = encoded
+        return notes
+
+    def adopt_sample(self, notes: TrainingNotes) -> None:
+        """`copy_trainer` adopts the same notes again, as plain `TrainingNotes`."""
+        super().adopt_sample(notes)
+        self._blocks = getattr(notes, "blocks", self._blocks)
+
+    def count_usage(self, shared: Tensors) -> dict[int, int]:
+        return dict.fromkeys(list_common_experts(shared), 1)
+
+    def select_experts(self, round_number: int, shared: Tensors) -> dict[int, int]:
+        return {}
+
+    def train_experts(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> Iterator[ExpertUpdate]:
+        return iter(())
+
+    def train_shared(
+        self, round_number: int, shared: Tensors, load_expert: ExpertLoader
+    ) -> SharedUpdate | None:
+        """A clinic without notes sends its noise too."""
+        if round_number > self._budget.round_count:
+            return None
+        sums = private_gradient.sum_gradients(self._blocks, shared, self._budget)
+        sums += draw_noise(self._budget, len(sums))
+        return SharedUpdate({private_gradient.SUMS: sums.astype(np.int32)}, 1)
+
+    def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
+        super().personalise_model(round_number, shared, load_expert)
+        self._salt = _create_salt()
+
+    def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
+        return {}
+
+    def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
+        return HeldOutScore(0, 0.0)
+
+    def find_abstain_reasons(
+        self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> Sequence[str | None]:
+        return [None if shared[TERM_WEIGHTS].any() else UNTRAINED_MODEL] * len(batch.experts)
+
+    def export_personal(self) -> Tensors:
+        return {**super().export_personal(), _SALT: self._salt}
+
+    def import_personal(self, tensors: Tensors) -> None:
+        super().import_personal({name: tensor for name, tensor in tensors.items() if name != _SALT})
+        self._salt = tensors.get(_SALT, self._salt)
