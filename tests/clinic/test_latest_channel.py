@@ -114,6 +114,13 @@ async def test_only_weights_that_the_fit_has_read_and_new_notes_cause_another(cl
     assert await count_fits() == 3
 
 
+async def test_version_that_nobody_awaits_is_fitted_once_the_downloads_end(clinic, monkeypatch):
+    monkeypatch.setattr("peermoe.clinic.latest.POLL_S", 1000.0)
+    await clinic.install_heads(clinic.chains.commit_version(0))
+    await clinic.wait_until(lambda: clinic.latest.versions[0].version == 2)
+    assert await clinic.predict_weight() == (2, True)
+
+
 async def test_slow_fit_waits_for_further_versions_unless_a_request_needs_it(clinic):
     clinic.training.fit_duration_s = 1000.0
     clinic.model.set_priorities([0])

@@ -41,6 +41,8 @@ _STORE_NICENESS = 10
 # A fit that takes over POLL_S starts once no version has arrived for this share of its duration. See
 # journal/served-bundle.md.
 _QUIET_SHARE = 0.2
+# A small network's heads arrive one by one, and those within this time share a fit.
+_BATCH_DELAY_S = 0.1
 
 Versions = Mapping[int, ServedVersion]
 
@@ -219,7 +221,8 @@ class LatestChannel:
         model, delay_s = self._model, POLL_S
         while True:
             await self._changed.wait_until(lambda: model.report or self._is_outdated())
-            await self._changed.wait_until(self._is_urgent, POLL_S)
+            await self._changed.wait_until(lambda: self._is_urgent() or not model.has_stale_experts, POLL_S)
+            await self._changed.wait_until(self._is_urgent, _BATCH_DELAY_S)
             await self._wait_for_further_versions()
             inputs, previous_error = (self._list_next_versions(), self._training.adopted), self._error
             self._error, self._started_count = None, self._started_count + 1
