@@ -142,7 +142,7 @@ class _HostRun:
                 is_complete = len(closings) >= self._plan.preset.last_round
                 if time.time() > answered_at + (_SILENCE_S if is_complete else _EARLY_SILENCE_S):
                     return
-            await asyncio.sleep(POLL_INTERVAL_S if self._is_server_host else 2 * POLL_INTERVAL_S)
+            await asyncio.sleep(2 * POLL_INTERVAL_S if self._plan.hosts else POLL_INTERVAL_S)
 
     def _prepare_round(self, round_number: int) -> None:
         """Called once the previous round has closed."""

@@ -19,6 +19,7 @@ from peermoe.testing.checker.recorder import Recorder
 from peermoe.testing.checker.workload import Workload
 
 POLL_INTERVAL_S = 0.1
+POLL_S_PER_CLINIC = 0.001
 RETRY_INTERVAL_S = 0.5
 FINAL_CHECK_CONCURRENCY = 32
 DELIVERY_SAMPLE_SIZE = 64
@@ -160,9 +161,11 @@ async def run_workload(
         url = recorder.coordinator.api_url
         raise InputError(f"The coordinator at {url} served no ledger in {options.settle_timeout_s:g} s")
     workload = Workload(recorder, options.traced_expert_count, options.seed, options.is_counting_bytes)
+    # A status costs the coordinator time in proportion to the clinics, and a round lasts longer too.
+    interval_s = max(POLL_INTERVAL_S, POLL_S_PER_CLINIC * len(recorder.clinics))
     observers: list[tuple[Step, float]] = [
-        (partial(catch_up_ledger, recorder), POLL_INTERVAL_S / 2),
-        (partial(recorder.sample_traffic, get_outside_bytes, get_total_bytes), POLL_INTERVAL_S),
+        (partial(catch_up_ledger, recorder), interval_s / 2),
+        (partial(recorder.sample_traffic, get_outside_bytes, get_total_bytes), interval_s),
         *[(workload.step_weight_sampler, POLL_INTERVAL_S / 2)] * (2 * options.traced_expert_count),
     ]
     async with asyncio.TaskGroup() as group:
