@@ -68,6 +68,26 @@ class Node:
         return self.process.run_function(Target, self.detector, *arguments)
 
 
+def test_silent_peer_is_suspect_before_it_is_stalled_and_until_it_answers():
+    node = Node()
+    target = node.add_target()
+    node.world.run_until(0.55)
+    assert target.lease.is_suspect and not target.stall_times
+    node.process.run_function(target.lease.renew)
+    assert not target.lease.is_suspect
+
+
+@pytest.mark.parametrize("has_unread_answer", [False, True])
+def test_busy_event_loop_does_not_delay_the_verdict_on_a_delivered_probe(has_unread_answer):
+    node = Node()
+    target = node.add_target()
+    node.world.run_until(0.28)
+    node.process.pause(0.8)
+    target.add_counts(data_segments_in=has_unread_answer)
+    node.world.run_until(1.1)
+    assert bool(target.stall_times) != has_unread_answer
+
+
 def test_paused_peer_stalls_within_a_second_and_keeps_its_connection():
     node = Node()
     paused, unreachable = node.add_target(), node.add_target()

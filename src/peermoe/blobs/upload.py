@@ -13,7 +13,6 @@ from peermoe.data.links import spread_domains
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import is_masked
 from peermoe.masking.shares import Seeds
-from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Peer
 
@@ -25,19 +24,19 @@ async def place_blobs(
     offers: Mapping[Pin, Offer],
     candidates: Sequence[Peer],
     holder_count: int,
-    key_holders: Sequence[str] = (),
+    share_indices: dict[str, int] | None = None,
 ) -> list[str]:
     """Return the names of the peers that now hold all of `offers`: `holder_count`, unless too many failed.
 
-    The candidate after a stalled one resumes from whatever that one streamed to it.
+    The candidate after a stalled one resumes from whatever that one streamed to it. `share_indices` has the
+    candidates' key shares, if the blob is masked.
     """
     holders: list[str] = []
-    share_indices = {name: index % SHARE_COUNT for index, name in enumerate(key_holders)}
-    shares = {name: str(index) for name, index in share_indices.items()}
+    shares = {name: str(index) for name, index in (share_indices or {}).items()}
+    is_small = all(offer.transfer.size <= MAX_SMALL_CONTRIBUTION_BYTES for offer in offers.values())
     # With a third share, a batch opens although one holder is paused.
     has_third_copy = holder_count > 1 and all(
-        pin.clinic and (offer.transfer.size <= MAX_SMALL_CONTRIBUTION_BYTES or is_masked(offer.transfer.data))
-        for pin, offer in offers.items()
+        pin.clinic and (is_small or is_masked(offer.transfer.data)) for pin, offer in offers.items()
     )
     for index, peer in enumerate(candidates):
         if len(holders) >= holder_count:
@@ -48,10 +47,19 @@ async def place_blobs(
         # The copies go to the other shares, whichever candidate is first.
         remaining = spread_domains([peer, *remaining], lambda other: shares.get(other.name))[1:]
         forward_count = 1 + has_third_copy if holder_count - len(holders) > 1 else 0
+        has_substitute = shares.get(peer.name, "") in (shares.get(other.name) for other in remaining)
+        # A further copy costs a holder little, but an author only if it is small.
+        is_replaceable = has_substitute and (holder_count == 1 or is_small)
         try:
             connection = await exchange.endpoint.connect_peer(peer)
             stored = await request_store(
-                exchange, connection, offers, remaining, forward_count, share_indices
+                exchange,
+                connection,
+                offers,
+                remaining,
+                forward_count,
+                share_indices,
+                is_replaceable=is_replaceable,
             )
         except (ConnectionError, RefusalError) as error:
             logger.info("%s did not store a blob: %s", peer.name, error)
@@ -68,6 +76,7 @@ async def request_store(
     forward_count: int = 0,
     share_indices: dict[str, int] | None = None,
     seeds: Seeds | None = None,
+    is_replaceable: bool = False,
 ) -> list[str]:
     blobs, pushes = [], []
     with contextlib.ExitStack() as stack:
@@ -82,11 +91,10 @@ async def request_store(
                 pushes.append((offer, push_id := connection.allocate_push_id()))
             blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key, seeds or {}))
         priority = min(offer.priority for offer in offers.values())
-        response = connection.start_call(
-            Store(
-                blobs, list(candidates) if forward_count else [], forward_count, priority, share_indices or {}
-            )
-        )
+        request = Store(blobs, [], 0, priority)
+        if forward_count:
+            request = Store(blobs, list(candidates), forward_count, priority, share_indices or {})
+        response = connection.start_call(request, is_replaceable=is_replaceable)
         for offer, push_id in pushes:
             connection.push_data(push_id, offer.start_flow(connection, 0))
         return connection.decode_response(await response, Stored).holders

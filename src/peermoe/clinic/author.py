@@ -32,6 +32,7 @@ from peermoe.masking.contribution import (
     mask_contribution,
 )
 from peermoe.masking.shares import Seeds
+from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.protocol.control import Declaration, Receipt
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
@@ -259,12 +260,11 @@ class Author:
             await asyncio.wait([previous])
         offer.priority = submission.priority
         masking = submission.declaration.masking
+        shares = {
+            name: index % SHARE_COUNT for index, name in enumerate(masking.key_holders if masking else ())
+        }
         holders = await place_blobs(
-            self._context.exchange,
-            {submission.pin: offer},
-            submission.candidates,
-            2,
-            masking.key_holders if masking else (),
+            self._context.exchange, {submission.pin: offer}, submission.candidates, 2, shares
         )
         if len(holders) >= 2:
             reach_crash_point("author.after_upload")

@@ -170,6 +170,7 @@ class Holder:
                     {pin: Offer(offer.transfer, offer.priority) for pin, offer in offers.items()},
                     [peer, *rank_substitutes(peer)],
                     1,
+                    request.share_indices,
                 )
             )
             for peer in request.candidates[:count]
@@ -187,8 +188,11 @@ class Holder:
                 await self.hold_blobs(entries)
             self._record_access_keys({pin: offer.transfer.access_key for pin, offer in offers.items()})
             reach_crash_point("holder.after_fsync")
+            delay_s = context.link.report_delay_s
             self.report_blobs([self._describe_pin(pin) for pin in offers if pin in context.store.pins])
             context.link.reach_point_after_send("holder.after_report")
+            # The answer follows the report, so that the sender turns to a substitute if this process pauses.
+            await asyncio.sleep(delay_s)
             return Stored([context.name, *(await wait_for_first_result(forwards) or ())])
         except RefusalError as error:
             discard_futures(forwards)

@@ -14,7 +14,7 @@ from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, PUSH_BIT, Greetin
 from peermoe.transport.frames import PROTOCOL_VERSION as PROTOCOL_VERSION
 from peermoe.transport.inflows import Downlink, Inflow, Inflows
 from peermoe.transport.limiter import Account, ByteLimiter
-from peermoe.transport.liveness import FailureDetector
+from peermoe.transport.liveness import TICK_S, FailureDetector
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.outflows import BulkData as BulkData
 from peermoe.transport.outflows import Outflows
@@ -90,6 +90,8 @@ class Connection:
         self._next_id = 0
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._watched_ids: set[int] = set()
+        self._replaceable_ids: set[int] = set()
+        self.lease.on_suspicion = self._fail_replaceable_calls
         self._request_tasks: set[asyncio.Task[None]] = set()
         # Resolves to None once both sides have accepted each other, or to the reason why they have not.
         self.greeted: asyncio.Future[Exception | None] = self._loop.create_future()
@@ -118,12 +120,22 @@ class Connection:
         if self._account:
             self._account.send_advance(byte_count)
 
-    def start_call(self, request: msgspec.Struct, *, is_watched: bool = True) -> asyncio.Future[bytes]:
-        """A watched call has no timeout while the peer answers probes, and fails once it does not."""
+    def start_call(
+        self, request: msgspec.Struct, *, is_watched: bool = True, is_replaceable: bool = False
+    ) -> asyncio.Future[bytes]:
+        """A watched call has no timeout while the peer answers probes, and fails once it does not.
+
+        One that another peer can cheaply replace probes at once, and fails as soon as the peer is suspect.
+        """
+        if is_replaceable and self.lease.is_suspect:
+            raise PeerStalledError(f"{self.identity.name} answers late")
+        if is_replaceable and self._loop.time() - self.lease.last_received_at > 2 * TICK_S:
+            self.probe_peer()
         call_id = self._send_request(request, is_watched)
         future = self._calls[call_id] = self._loop.create_future()
         if is_watched:
             self._watched_ids.add(call_id)
+            self._replaceable_ids.update([call_id] if is_replaceable else ())
             self.lease.expect_answer()
         return future
 
@@ -251,6 +263,10 @@ class Connection:
             self._outflows.add_frame(Kind.CANCEL, b"", flow_id)
         for flow in list(self._outflows.flows.values()):
             flow.abort(RefusalError("no_progress", message))
+
+    def _fail_replaceable_calls(self) -> None:
+        for call_id in sorted(self._replaceable_ids):
+            self._resolve_call(call_id, PeerStalledError(f"{self.identity.name} answers late"))
 
     def _create_account(self) -> Account | None:
         if (limiter := self._link.limiter) is None:
@@ -409,6 +425,7 @@ class Connection:
 
     def _resolve_call(self, call_id: int, result: bytes | Exception) -> None:
         self._watched_ids.discard(call_id)
+        self._replaceable_ids.discard(call_id)
         future = self._calls.pop(call_id, None)
         if future is None or future.done():
             return

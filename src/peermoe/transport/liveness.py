@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Final, NamedTuple, Protocol
 
-from peermoe.durations import OPERATION_TIMEOUT_S
+from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
 from peermoe.transport.meter import TcpStatistics
 
 TICK_S: Final = 0.05
@@ -95,6 +95,9 @@ class Lease:
         self.probe_after_s = math.inf
         self.close_after_s: float | None = None
         self.on_change: Callable[[bool], None] | None = None
+        # Whether the outstanding probe is half overdue, and this node's link or overload cannot explain it.
+        self.is_suspect = False
+        self.on_suspicion: Callable[[], None] = lambda: None
         # When the detector next looks at this lease, unless a probe is outstanding.
         self.due_at = math.inf
         self.probed_at: float | None = None
@@ -119,6 +122,10 @@ class Lease:
     @property
     def is_idle(self) -> bool:
         return not (self.target.count_awaited() or self.target.count_uploads())
+
+    @property
+    def has_statistics(self) -> bool:
+        return self._statistics is not None
 
     @property
     def is_queue_growing(self) -> bool:
@@ -228,6 +235,7 @@ class FailureDetector:
         self._idle_queue_delay_s = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = math.inf
+        self._ticked_at = -math.inf
 
     @property
     def suspects_outage(self) -> bool:
@@ -242,6 +250,7 @@ class FailureDetector:
         self.leases.pop(lease, None)
         self._probed.pop(lease, None)
         lease.due_at, lease.probed_at, lease.on_change = math.inf, None, None
+        lease.on_suspicion = lambda: None
 
     def schedule_lease(self, lease: Lease) -> None:
         if lease.probed_at is None and lease in self.leases:
@@ -279,7 +288,7 @@ class FailureDetector:
                     del self._samples[next(iter(self._samples))]
                 self._common_delay_s = None
         self._probed.pop(lease, None)
-        lease.probed_at, lease.silence_s = None, 0.0
+        lease.probed_at, lease.silence_s, lease.is_suspect = None, 0.0, False
         self.schedule_lease(lease)
         if lease.is_stalled:
             lease.is_stalled = False
@@ -362,14 +371,21 @@ class FailureDetector:
 
     def _check_probed_leases(self, now: float) -> None:
         policy = self._policy
-        suspects = []
+        suspects, elapsed_s = [], now - self._ticked_at
+        # A longer gap may be a pause of the whole machine.
+        elapsed_s, self._ticked_at = elapsed_s if TICK_S < elapsed_s < STALL_S else TICK_S, now
         for lease in self._probed:
-            lease.count_silence(TICK_S)
+            # The kernel shows an answer that a busy event loop has not read, so a late tick counts in full.
+            lease.count_silence(elapsed_s if lease.is_probe_delivered and lease.has_statistics else TICK_S)
             lease.has_seen_congestion |= self._is_uplink_congested()
             if lease.silence_s >= policy.margin_s / 2 + lease.round_trip_s:
                 suspects.append(lease)
                 lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
+        for lease in suspects if now >= self._overloaded_until else ():
+            if lease.is_probe_delivered or not (lease.has_seen_congestion or lease.is_proxied):
+                lease.is_suspect = True
+                lease.on_suspicion()
         overdue = [lease for lease in suspects if lease.silence_s > self._compute_silence_limit(lease, now)]
         if policy.suspects_own_link:
             overdue = self._exclude_own_link_failures(now, suspects, overdue)

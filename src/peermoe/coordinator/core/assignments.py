@@ -1,11 +1,13 @@
 """Tells authors their holders. Most learn them between rounds, and so connect early and upload at once."""
 
 import itertools
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 from blake3 import blake3
 
+from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.fleet import Member
 from peermoe.protocol.control import Assignment
 from peermoe.transport.endpoint import Peer
 
@@ -17,17 +19,45 @@ def renew_step_key(context: Context) -> None:
     context.step_key = blake3(repr((state.round, digests)).encode()).digest(8)
 
 
-def send_advance_assignments(context: Context, round_number: int) -> None:
-    """Assign the experts that each clinic expects to select. A repeat reaches only those with a change."""
+def send_advance_assignments(context: Context, round_number: int, new_names: Set[str]) -> None:
+    """Assign the experts that each clinic expects to select. A repeat reaches only those with a change.
+
+    `new_names` have opened a session since the last call.
+    """
     state, authors = context.state, context.authors
     certain_lineages = authors.admit_in_advance(round_number)
     for clinic, experts in authors.list_forecasts(round_number):
         lineages = dict(zip(experts, state.iterate_lineages(clinic, experts), strict=True))
         holders = {expert: context.placement.rank_holders(clinic, key) for expert, key in lineages.items()}
         undecided = [expert for expert, key in lineages.items() if key not in certain_lineages]
-        if holders:
+        member = context.fleet.members[clinic]
+        # Such a holder may have another key.
+        names = (peer.name for peers in holders.values() for peer in peers)
+        if holders and not (
+            is_assignment_current(member, round_number, holders, undecided, experts)
+            and new_names.isdisjoint(names)
+        ):
             context.heads.send_pending(clinic)
-            send_assignment(context, clinic, round_number, holders, undecided, experts)
+            send_assignment(context, clinic, round_number, holders, undecided)
+
+
+def is_assignment_current(
+    member: Member,
+    round_number: int,
+    holders: dict[int, list[Peer]],
+    undecided: list[int],
+    experts: Collection[int],
+) -> bool:
+    """Whether the session's last assignment says the same about `experts`, except for their substitutes."""
+    previous = member.assignment
+    if previous is None or previous.round != round_number:
+        return False
+    return all(
+        expert in holders
+        and holders[expert][:ROOT_COUNT] == previous.holders.get(expert, [])[:ROOT_COUNT]
+        and (expert in undecided) == (expert in previous.undecided_experts)
+        for expert in experts
+    )
 
 
 def send_assignment(
@@ -36,24 +66,9 @@ def send_assignment(
     round_number: int,
     holders: dict[int, list[Peer]],
     undecided: list[int],
-    experts: Collection[int],
 ) -> None:
-    """Send nothing if the session's last assignment says the same about the selected `experts`."""
     member = context.fleet.members[clinic]
     peers = [*itertools.chain(*holders.values())] if context.state.genesis.is_masked else []
     keys, domains = context.keys.take_new_keys(clinic, peers), context.keys.take_new_domains(clinic, peers)
-    previous = member.assignment
-    if (
-        not (keys or domains)
-        and previous
-        and previous.round == round_number
-        and all(
-            expert in holders
-            and holders[expert] == previous.holders.get(expert)
-            and (expert in undecided) == (expert in previous.undecided_experts)
-            for expert in experts
-        )
-    ):
-        return
     member.assignment = Assignment(round_number, dict(holders), keys, undecided, domains, context.step_key)
     context.outbox.send_message(clinic, member.assignment)

@@ -29,6 +29,7 @@ class Member:
     # Connected, and its lease has not expired.
     is_live: bool = False
     is_leaving: bool = False
+    connected_at: float = 0.0
     absent_since: float = 0.0
     # Until then, peers may still report it as unreachable because of its last absence.
     redialled_at: float = 0.0
@@ -120,7 +121,7 @@ class Fleet:
             member.is_leaving, member.is_stalled, member.disk_full_until = False, False, -math.inf
         while member.connected_names:
             self.members[member.connected_names.pop()].connected_names.remove(name)
-        self.last_connected_at = self.now
+        self.last_connected_at = member.connected_at = self.now
         return member
 
     def update_isolation(self) -> None:

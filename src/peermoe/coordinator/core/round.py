@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
-from peermoe.coordinator.core.assignments import send_assignment
+from peermoe.coordinator.core.assignments import is_assignment_current, send_assignment
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
@@ -157,8 +157,9 @@ class Round:
         for clinic in sorted(self._reassigned):
             participant = self.participants[clinic]
             holders, undecided = participant.holders, sorted(participant.undecided)
-            experts = self._fleet.members[clinic].example_counts
-            send_assignment(self._context, clinic, self.number, holders, undecided, experts)
+            member = self._fleet.members[clinic]
+            if not is_assignment_current(member, self.number, holders, undecided, member.example_counts):
+                send_assignment(self._context, clinic, self.number, holders, undecided)
         self._reassigned.clear()
 
     def postpone_deadlines(self, delay_s: float) -> None:

@@ -287,9 +287,10 @@ class Scheduler:
         return result
 
     def _assign_next_round(self) -> None:
-        self._assigned_at = self._fleet.now
+        members, previous_at, self._assigned_at = self._fleet.members, self._assigned_at, self._fleet.now
+        new_names = {name for name, member in members.items() if member.connected_at >= previous_at}
         if not (self._is_last_round() or self._state.is_paused):
-            send_advance_assignments(self._context, self._state.round_number + 1)
+            send_advance_assignments(self._context, self._state.round_number + 1, new_names)
 
     def _awaits_reconnections(self) -> bool:
         return self._reconnections.is_open(len(self._state.joined_sequences))
