@@ -251,6 +251,8 @@ class SimulatedClinic:
                     self._loop.call_at(self._uplink_free_at, self._finish_upload, submission)
 
     def _finish_upload(self, submission: author.Submission) -> None:
+        if submission.stage == author.Stage.MASKING:
+            return
         for peer in submission.candidates[:ROOT_COUNT]:
             masking = submission.declaration.masking
             seeds = get_share_seeds(masking.key_holders.index(peer.name) % SHARE_COUNT) if masking else 0

@@ -67,7 +67,7 @@ _MAX_COMMIT_COUNT = 3
 _ROUND_RECORD_TYPES = frozenset({ContributionSaved, BatchSealed, VersionCommitted})
 _RESULT_COUNT = 64
 # Reading the meter takes a system call per connection.
-_METER_PERIOD_S_PER_CONNECTION = 0.001
+_METER_PERIOD_S_PER_CONNECTION = 0.004
 # The genesis record and the first `EpochStarted`.
 _FIRST_EPOCH_SEQUENCE = 2
 # The confirmation of a read at each witness, and also at each holder.
@@ -348,7 +348,7 @@ class CoordinatorService:
             await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
             if self.commit_times and unsent.max_count > 1:
                 # Evenly spaced commits keep the wait for the next one short.
-                due_at = self.commit_times[-1] + self._commit_s / unsent.max_count
+                due_at = self.commit_times[-1] + min(self._commit_s / unsent.max_count, TICK_S / 2)
                 await self._committed.wait_for_change(max(due_at - self._loop.time(), 0.0))
             await self._committed.wait_until(
                 lambda: self._taken_count - self._committed_count < unsent.max_count

@@ -12,9 +12,9 @@ from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch
 from peermoe.blobs.store import Digest
 from peermoe.coordinator.core import events
-from peermoe.coordinator.core.outbox import Output
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
+from peermoe.coordinator.inbox import Inbox
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.shared_reducer import AggregatorFactory, SharedReducer
 from peermoe.errors import RefusalError
@@ -67,6 +67,7 @@ class Sessions:
         self._limiter = limiter
         self._compute_urgent_probes = lru_cache(1)(partial(compute_urgent_probes, core.view.state.genesis))
         self._core = core
+        self._inbox = Inbox(core, tasks.stopped)
         self._tasks = tasks
         self._models_digest = compute_models_digest(core.view.state.genesis)
         self._detector = endpoint.detector
@@ -101,6 +102,7 @@ class Sessions:
 
     def handle_request(self, connection: Connection, body: bytes) -> Response | Coroutine[Any, Any, Response]:
         request = _REQUEST_DECODER.decode(body)
+        self._inbox.handle_backlog(connection)
         if self.connections.get(connection.identity.name) is not connection:
             raise RefusalError("catching_up", "the clinic has no session")
         if connection.identity.name in self._core.view.state.excluded_clinics:
@@ -120,7 +122,7 @@ class Sessions:
         name, messages = connection.identity.name, _MESSAGES_DECODER.decode(body)
         if self.connections.get(name) is not connection:
             raise RefusalError("bad_request", "the first message must be Hello")
-        self._core.send_event(events.MessagesReceived(name, messages))
+        self._inbox.add_messages(connection, messages)
 
     def handle_hello(self, connection: Connection, body: bytes) -> None:
         short = msgspec.msgpack.decode(body, type=ShortHello)
@@ -221,8 +223,10 @@ class Sessions:
 
     def _open_session(self, connection: Connection, hello: control.Hello) -> None:
         name = connection.identity.name
+        if previous := self.connections.get(name):
+            self._inbox.handle_backlog(previous)
         self._core.send_event(events.SessionOpened(name, connection.identity.key, hello))
-        previous, self.connections[name] = self.connections.get(name), connection
+        self.connections[name] = connection
         if previous and previous is not connection:
             previous.abort()
         probe_after_s = self._get_urgent_interval_s(len(self.connections))
@@ -233,11 +237,13 @@ class Sessions:
 
     def _close_session(self, name: str, connection: Connection) -> None:
         if self.connections.get(name) is connection:
+            self._inbox.handle_backlog(connection)
             del self.connections[name]
             self._core.send_event(events.SessionClosed(name))
 
     def _handle_liveness(self, connection: Connection, is_live: bool) -> None:
         if self.connections.get(connection.identity.name) is connection:
+            self._inbox.handle_backlog(connection)
             self._core.send_event(events.LivenessChanged(connection.identity.name, is_live))
 
     def _get_urgent_interval_s(self, probe_count: float) -> float:
@@ -300,7 +306,7 @@ def _share_encoded_heads(message: control.CoordinatorMessage) -> control.Coordin
     return message
 
 
-def is_output_deferrable(output: Output) -> bool:
+def is_output_deferrable(output: events.Output) -> bool:
     """Whether it has only trainers' saves, and messages for which nobody waits."""
     return (
         output.needs_commit == bool(output.records)
@@ -312,7 +318,7 @@ def is_output_deferrable(output: Output) -> bool:
     )
 
 
-def has_welcome(output: Output) -> bool:
+def has_welcome(output: events.Output) -> bool:
     return any(type(messages[0]) is control.Welcome for messages in output.messages.values() if messages)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from peermoe.blobs.merge_rule import NormHistory
-from peermoe.coordinator.core.outbox import Output
+from peermoe.coordinator.core.outbox import Output as Output
 from peermoe.ledger.records import ContributionSaved, ModelDescription, Record
 from peermoe.ledger.saved_counts import SavedCounts
 from peermoe.matching.protocol import Cohorts, MatchReport, Move, Split
@@ -41,7 +41,7 @@ class LivenessChanged(_Item, frozen=True):
 
 
 class MessagesReceived(_Item, frozen=True):
-    """One frame's messages."""
+    """The messages of one or more frames."""
 
     clinic: str
     messages: Sequence[ClinicMessage]
