@@ -129,3 +129,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Where a small network's tokens went](token-waits.md)
 - [The whole model at every clinic](local-model.md)
 - [Whom a round waits for](stragglers.md)
+- [A SQL source is a CSV file that the clinic writes](sql-source.md)

@@ -70,6 +70,13 @@ class NoteFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     id_column: str | None = None
     # `COLUMN=SOURCE` for each column that FHIR files keep elsewhere than by default. See docs/fhir.md.
     fhir_sources: tuple[str, ...] = ()
+    # A SQLAlchemy URL, and a query whose rows are notes. See docs/data.md.
+    sql_url: str | None = None
+    sql_query: str | None = None
+
+    def __post_init__(self) -> None:
+        if bool(self.sql_url) != bool(self.sql_query):
+            raise ValueError("only one of sql_url and sql_query is set; expected both or neither")
 
 
 class RoundConfig(Section, frozen=True, kw_only=True):
@@ -184,6 +191,8 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         for table, key in (("rounds", "reduction"), ("link", "latency_ms")):
             if isinstance(values.get(table), dict):
                 values[table].pop(key, None)
+        if isinstance(values.get("notes"), dict) and values["notes"].get("sql_url"):
+            values.setdefault("data_directory", f"{values.get('state_directory')}/sql")
         return msgspec.convert(values, config_type, dec_hook=resolve_path)
     except msgspec.MsgspecError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error

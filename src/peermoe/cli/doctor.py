@@ -142,6 +142,8 @@ def _check_model(config: ClinicConfig) -> str:
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
     spec = load_current_genesis(config).model
     snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.get_columns()))
+    if snapshot.sql_error:
+        raise InputError(f"{snapshot.sql_error}; {len(snapshot.train.texts)} earlier notes stay in use")
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
     spec = load_clinic_model(spec, config).spec
     kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(

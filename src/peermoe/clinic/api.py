@@ -199,6 +199,7 @@ class ClinicApi:
             "note_count": health.note_count or 0,
             "note_progress": self._node.ingestion.progress.description,
             "export_problem": health.export_problem or "",
+            "sql_error": self._node.training.reporter.sql_error,
             "incompatible_columns": health.incompatible_columns,
         }
         return create_json_response({**status, **await self._get_metrics()})

@@ -41,6 +41,8 @@ class HealthReporter:
         self, link: CoordinatorLink, witness: str | None, input_digests: tuple[str, str], is_training: bool
     ) -> None:
         self._link = link
+        # It stays at the clinic.
+        self.sql_error = ""
         self._health = Health(
             _SOFTWARE_VERSION, witness, is_training=is_training, input_digests=input_digests
         )
@@ -49,6 +51,7 @@ class HealthReporter:
         self._link.send_message(self._health)
 
     def handle_exports(self, snapshot: ExportSnapshot, is_training: bool) -> None:
+        self.sql_error = snapshot.sql_error
         self._health = msgspec.structs.replace(
             self._health,
             note_count=len(snapshot.train.texts),

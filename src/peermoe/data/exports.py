@@ -20,6 +20,7 @@ from peermoe.data.fhir.reader import FHIR_SUFFIX, ResourceFile, ResourceReader
 from peermoe.data.note_store import LazySequence
 from peermoe.data.notes import NoteReader, Notes
 from peermoe.data.replacements import ReusedIdentifierError, VisitIndex, sort_exports
+from peermoe.data.sql import SqlSource, fetch_result
 from peermoe.data.table import MissingHeaderError
 from peermoe.data.workbook import WORKBOOK_SUFFIXES
 from peermoe.errors import InputError
@@ -70,6 +71,8 @@ class ExportSnapshot:
     # Of all links to training files, and of those whose target is missing.
     link_inodes: LinkInodes = field(default_factory=dict)
     dangling_link_inodes: LinkInodes = field(default_factory=dict)
+    # Why the last run of `sql_query` failed. It is also among `errors`.
+    sql_error: str = ""
 
 
 @dataclass
@@ -320,12 +323,16 @@ class ExportDirectory:
         self._link_inodes: LinkInodes = {}
         self._unread_entries: list[str] = []
         self._tables = _create_encounter_tables(directory, labels, note_format)
+        self._sql = SqlSource(directory, labels, note_format)
+        self._sql_error = ""
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
         """Return all notes if anything changed since the last call."""
+        self._sql.update_file(self._clock(), on_progress)
         previous, self._fingerprint, now = self._fingerprint, None, self._clock()
         fingerprint = _fingerprint_directory(self._directory)
         is_due = any(file.read_at is not None and now >= file.read_at for file in self._files.values())
+        is_due |= self._sql.error != self._sql_error
         self.is_idle = bool(fingerprint and fingerprint == previous and not (is_due or self._directory_error))
         snapshot = None if self.is_idle else self._read_changes(on_progress)
         self._fingerprint = fingerprint
@@ -340,7 +347,8 @@ class ExportDirectory:
         except InputError as error:
             has_changed, self._directory_error = False, str(error)
         has_changed |= self._is_first_poll or self._directory_error != previous_error
-        self._is_first_poll = False
+        has_changed |= self._sql.error != self._sql_error
+        self._is_first_poll, self._sql_error = False, self._sql.error
         previous_inode, self._inode = self._inode, _read_inode(self._directory)
         has_changed |= not self._files and self._inode != previous_inode
         has_changed |= self._link_inodes != previous_link_inodes and all(map(_is_test_file, self._files))
@@ -351,7 +359,7 @@ class ExportDirectory:
         has_changed |= not set(previous_entries).issuperset(self._unread_entries)
         if not has_changed:
             return None
-        errors = [self._directory_error, *(file.error for file in self._files.values())]
+        errors = [self._sql_error, self._directory_error, *(file.error for file in self._files.values())]
         files = {path: file.notes for path, file in self._files.items() if file.notes}
         modified_times = {path: file.notes_modified_at_ns for path, file in self._files.items()}
         snapshot = _build_snapshot(
@@ -367,6 +375,7 @@ class ExportDirectory:
         return replace(
             snapshot,
             problem=self._classify_problem(snapshot),
+            sql_error=self._sql_error,
             modified_at=modified_at,
             directory_inode=self._inode,
             link_inodes=self._link_inodes,
@@ -380,6 +389,8 @@ class ExportDirectory:
     def _classify_problem(self, snapshot: ExportSnapshot) -> ExportProblem | None:
         if self._directory_error or all(map(_is_test_file, self._files)):
             return "missing"
+        if self._sql_error:
+            return "unreadable"
         failed_files = [file for file in self._files.values() if file.error]
         if any(file.size for file in failed_files):
             return "unreadable"
@@ -395,7 +406,12 @@ class ExportDirectory:
         statuses = list_exports(self._directory)
         has_changed = bool(self._files.keys() - statuses.keys())
         self._files = {
-            path: self._files.get(path) or _ExportFile(_create_reader(path, self._labels, self._note_format))
+            path: self._files.get(path)
+            or _ExportFile(
+                self._sql.reader
+                if path == self._sql.path
+                else _create_reader(path, self._labels, self._note_format)
+            )
             for path in statuses
         }
         now = self._clock()
@@ -452,9 +468,16 @@ def check_export_file(path: Path, labels: Sequence[str], note_format: NoteFormat
 
 def check_exports(directory: Path, labels: Sequence[str], note_format: NoteFormat) -> ExportSnapshot:
     """Read every export now, and raise InputError for the first that is invalid."""
-    files, errors = {}, []
-    statuses, unread_entries = list_exports(directory), _describe_unread_entries(directory)
-    for path in statuses:
+    files, errors, sql_error = {}, [], ""
+    if note_format.sql_url:
+        sql = SqlSource(directory, labels, note_format)
+        try:
+            files[sql.path] = sql.reader.read_content(fetch_result(note_format))
+        except InputError as error:
+            errors.append(sql_error := str(error))
+    statuses = {} if note_format.sql_url and not directory.exists() else list_exports(directory)
+    unread_entries = _describe_unread_entries(directory)
+    for path in sorted(statuses.keys() - files.keys()):
         try:
             if message := _describe_unsupported_file(path):
                 errors.append(message)
@@ -475,7 +498,9 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
             f"{directory} has no train.csv, and no other .csv, .tsv, .txt or .xlsx file of training notes"
         )
         raise InputError(". ".join([message, *errors, *unread_entries]))
-    modified_times = {path: status.st_mtime_ns for path, status in statuses.items()}
+    modified_times = {
+        path: statuses[path].st_mtime_ns if path in statuses else time.time_ns() for path in files
+    }
     tables = _create_encounter_tables(directory, labels, note_format)
     snapshot = _build_snapshot(files, modified_times, note_format, tables, errors, unread_entries)
     if snapshot.train.skipped_row_count and not snapshot.train.texts:
@@ -483,4 +508,4 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
             f"{directory}: none of the {snapshot.train.skipped_row_count} training rows has both text in "
             f"column {note_format.text_columns[0]!r} and a label in column {note_format.label_column!r}"
         )
-    return snapshot
+    return replace(snapshot, sql_error=sql_error)

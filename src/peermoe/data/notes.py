@@ -328,9 +328,13 @@ class NoteReader:
         self.ends_in_line_break = False
         if path.suffix.lower() in WORKBOOK_SUFFIXES:
             content = read_table_text(path, encoding, _list_columns(self._note_format)).encode()
-            return self._parse_file(io.BytesIO(content), len(content), "utf-8", on_progress)
+            return self.read_content(content, on_progress)
         with open_checked_file(path) as file:
             return self._parse_file(file, os.fstat(file.fileno()).st_size, encoding, on_progress)
+
+    def read_content(self, content: bytes, on_progress: ProgressCallback = ignore_progress) -> Notes:
+        """Read UTF-8 `content` as if the file had it."""
+        return self._parse_file(io.BytesIO(content), len(content), "utf-8", on_progress)
 
     def _parse_file(self, file: BinaryIO, size: int, encoding: str, on_progress: ProgressCallback) -> Notes:
         def report_progress() -> None:

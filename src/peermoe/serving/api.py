@@ -35,6 +35,7 @@ from peermoe.protocol.answers import Channel, Predictions
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.bundle import Bundle
+from peermoe.serving.cds_hooks import CdsHooksApi
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.request_size import exceeds_element_count
 
@@ -171,7 +172,12 @@ class PredictionApi:
         self._large_request_lock = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
-        return [web.post("/v1/predict", self.answer_request), web.get("/v1/schema", self._get_schema)]
+        hooks = CdsHooksApi(lambda: self._get_note_format(self.get_spec(None)), self._predict_content)
+        return [
+            web.post("/v1/predict", self.answer_request),
+            web.get("/v1/schema", self._get_schema),
+            *hooks.list_routes(),
+        ]
 
     @Operation(
         "Predict `texts` or `records`", (Scope.PREDICT,), Predictions, _PredictBody, is_thread_safe=True
@@ -264,4 +270,7 @@ class PredictionApi:
     async def _get_schema(self, request: web.Request) -> web.Response:
         spec = self.get_spec(decode_query(request, _SchemaQuery).channel)
         schema = {"labels": spec.labels, "columns": spec.columns or ()}
-        return create_json_response(msgspec.structs.asdict(self._get_note_format(spec)) | schema)
+        fields = msgspec.structs.asdict(self._get_note_format(spec))
+        # The URL may have a password.
+        del fields["sql_url"], fields["sql_query"]
+        return create_json_response(fields | schema)

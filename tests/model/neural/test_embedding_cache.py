@@ -48,3 +48,13 @@ def test_oldest_segments_and_the_previous_format_are_deleted(tmp_path):
         list_encoded_texts(tmp_path, TEXTS[start : start + 10])
     assert len(list(tmp_path.iterdir())) == 5
     assert list_encoded_texts(tmp_path, [TEXTS[0], TEXTS[-1]]) == TEXTS[:1]
+
+
+@pytest.mark.parametrize("kept_count", [9, 0])
+def test_deleted_notes_leave_the_disk(tmp_path, kept_count):
+    embedder = Embedder(CountingEncoder(), "", 4, lambda: EmbeddingCache(tmp_path, 8))
+    embedder.embed_notes(TEXTS[:10])
+    record_bytes = len(read_segments(tmp_path)) // 10
+    embedder.embed_notes(TEXTS[:kept_count])
+    assert len(read_segments(tmp_path)) == kept_count * record_bytes
+    assert list_encoded_texts(tmp_path, TEXTS[:10]) == TEXTS[kept_count:10]

@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
+from peermoe.columns import Column
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import get_declarations
 from peermoe.data.fhir.mapping import BIRTH_DATE, ColumnSources, map_columns
@@ -127,25 +128,42 @@ class EncounterTable:
             if resource.values:
                 children.setdefault(resource.parent, []).append(resource)
         columns, parse_label = map_columns(self._note_format), create_label_parser(self._labels)
-        types = [column.type for column in get_declarations(self._note_format)]
+        declarations = get_declarations(self._note_format)
         content = io.StringIO(newline="")
         writer = csv.writer(content, quoting=csv.QUOTE_ALL)
         writer.writerow(
             [self._note_format.id_column or "encounter_id", "visit_date", *(c.name for c in columns)]
         )
         for encounter in encounters:
-            patient = [resources[encounter.parent]] if encounter.parent in resources else []
-            related = sorted([encounter, *patient, *children.get(encounter.key, ())], key=_get_times)
-            # A corrected label or note is the latest. A measurement at triage is the earliest.
-            label, text = (_select_value(column, related[::-1], encounter) for column in columns[:2])
-            cells = [_format_label(label, parse_label), text.text]
-            for column, column_type in zip(columns[2:], types[1:], strict=True):
-                value = _select_value(column, related, encounter)
-                cells.append("; ".join(value.codes) if column_type == "code" and value.codes else value.text)
+            related = list_related_resources(encounter, resources, children.get(encounter.key, ()))
+            label = _format_label(_select_value(columns[0], related[::-1], encounter), parse_label)
+            cells = [label, *select_cells(declarations, columns[1:], related, encounter)]
             # Normalised text has one line, so each row has one too.
             writer.writerow(map(normalise_text, [encounter.key.partition("/")[2], encounter.start, *cells]))
             report_progress()
         return content.getvalue()
+
+
+def list_related_resources(
+    encounter: Resource, resources: Mapping[str, Resource], children: Sequence[Resource]
+) -> list[Resource]:
+    """Return the encounter, its patient and `children`, oldest first."""
+    patient = [resources[encounter.parent]] if encounter.parent in resources else []
+    return sorted([encounter, *patient, *children], key=_get_times)
+
+
+def select_cells(
+    declarations: Sequence[Column],
+    columns: Sequence[ColumnSources],
+    related: list[Resource],
+    encounter: Resource,
+) -> list[str]:
+    """A corrected note is the latest value. A measurement at triage is the earliest."""
+    cells = [_select_value(columns[0], related[::-1], encounter).text]
+    for column, declaration in zip(columns[1:], declarations[1:], strict=True):
+        value = _select_value(column, related, encounter)
+        cells.append("; ".join(value.codes) if declaration.type == "code" and value.codes else value.text)
+    return cells
 
 
 def _format_label(value: Value, parse_label: Callable[[str], int | None]) -> str:

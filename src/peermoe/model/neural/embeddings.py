@@ -43,6 +43,10 @@ class Embedder:
     ) -> Embeddings:
         """With `is_complete`, the clinic has no other notes, and the cache drops those of deleted ones."""
         if not texts:
+            # A process that has had no notes may only have failed to read them.
+            if self._keys and is_complete and (cache := self._open_cache()):
+                cache.retain_keys(())
+                self._keys, self._rows = {}, {}
             return self._stack_rows([])
         cache, keys = self._open_cache(), dict[str, bytes]()
         for index, text in enumerate(texts):

@@ -1,0 +1,97 @@
+"""A running clinic reads a database, and answers CDS Hooks calls. The notes and resources are synthetic."""
+
+import pytest
+
+from peermoe.protocol.answers import IgnoredField, Prediction, Predictions
+from peermoe.serving.cds_hooks import create_card
+from tests.data.test_fhir import create_visit
+from tests.support.cluster import LocalCluster, write_test_data
+from tests.support.commands import run_peermoe, send_request
+from tests.support.postgresql import PASSWORD, execute_sql, move_notes_to_database, run_database
+
+TEXT = "chest pain since this morning, short of breath"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("health_record")
+    write_test_data(directory / "data", 3)
+    arguments = "--rounds", 2, "--keep-running", "--expert-size", "64KB"
+    with LocalCluster(directory, *arguments, data_directory=directory / "data") as cluster:
+        cluster.wait_for_report()
+        cluster.wait_for_ready(cluster.clinic_names[0])
+        yield cluster
+
+
+def create_call(text, **prefetch):
+    encounter, document, _ = create_visit("a", text, 5)
+    other_document = create_visit("b", "sore throat", 5)[1] | {"date": "2026-03-02"}
+    documents = {"resourceType": "Bundle", "entry": [{"resource": document}, {"resource": other_document}]}
+    return {
+        "hook": "patient-view",
+        "hookInstance": "d1577c69-dfbe-44ad-ba6d-3e05e953b2ea",
+        "context": {"userId": "Practitioner/1", "patientId": "pa", "encounterId": "a"},
+        "prefetch": {"encounter": encounter, "documents": documents, "observations": None} | prefetch,
+    }
+
+
+def call_hook(cluster, body):
+    return cluster.send_request(cluster.clinic_names[0], "POST", "/cds-services/patient-view", body)
+
+
+def test_card_has_the_prediction_of_the_encounters_note(cluster):
+    name = cluster.clinic_names[0]
+    service = cluster.get_json(name, "/cds-services")["services"][0]
+    assert (service["id"], service["hook"]) == ("patient-view", "patient-view")
+    assert service["prefetch"].keys() == create_call(TEXT)["prefetch"].keys()
+    (card,) = call_hook(cluster, create_call(TEXT)).parse_json()["cards"]
+    (expected,) = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})["predictions"]
+    label = expected["label"]
+    assert card["summary"] == f"Suggested label: {label} (probability {expected['probabilities'][label]:.0%})"
+    assert (card["indicator"], card["source"]) == ("info", {"label": "peermoe"})
+    (card,) = call_hook(cluster, create_call(TEXT, documents=None)).parse_json()["cards"]
+    assert "abstains" in card["summary"] and "%" not in card["detail"]
+    assert call_hook(cluster, create_call(TEXT) | {"context": {"patientId": "pa"}}).parse_json() == {
+        "cards": []
+    }
+
+
+def test_incomplete_calls_are_refused(cluster):
+    call, node = create_call(TEXT), cluster.nodes[cluster.clinic_names[0]]
+    for body in (
+        call | {"prefetch": {"encounter": call["prefetch"]["encounter"]}},
+        call | {"context": {"patientId": "other", "encounterId": "a"}},
+        create_call(TEXT, encounter=None),
+        create_call(TEXT, observations={"resourceType": "OperationOutcome"}),
+        create_call(TEXT, observations={"resourceType": "Bundle", "link": [{"relation": "next"}]}),
+        create_call(TEXT, observations={"resourceType": "Bundle", "entry": 1}),
+    ):
+        assert call_hook(cluster, body).status == 412
+    assert call_hook(cluster, call | {"hook": "order-sign"}).status == 400
+    assert cluster.send_request(node.name, "POST", "/cds-services/other", call).status == 404
+    assert send_request(node.api_url, None, "POST", "/cds-services/patient-view", call).status == 401
+
+
+def test_names_stay_text_in_a_card():
+    label = "[a](b)\n# <i>" + "long " * 40
+    prediction = Prediction(label, {label: 1.0}, [], None, [IgnoredField("*hr*", "invalid")])
+    card = create_card(Predictions([prediction], 1))
+    assert len(card["summary"]) < 140
+    assert card["detail"].startswith(r"- \[a\]\(b\) \# \<i\>long") and r"\*hr\*" in card["detail"]
+
+
+def test_clinic_keeps_the_notes_of_an_unreachable_database(cluster, tmp_path):
+    name = cluster.clinic_names[1]
+    note_count = cluster.get_json(name, "/v1/status")["note_count"] - 1
+    with run_database(tmp_path) as url:
+        move_notes_to_database(cluster, name, url)
+        execute_sql(url, "DELETE FROM visits WHERE visit_id = 1")
+        cluster.wait_for_json(name, "/v1/status", lambda status: status["note_count"] == note_count)
+    (tmp_path / "ehr.sqlite").unlink(missing_ok=True)
+    cluster.restart_node(name)
+    status = cluster.wait_for_json(name, "/v1/status", lambda status: status["sql_error"])
+    assert (status["note_count"], status["export_problem"]) == (note_count, "unreadable")
+    config = "--config", cluster.nodes[name].config_file
+    outputs = [run_peermoe("status", *config).stdout, run_peermoe("doctor", *config, expected_code=1).stdout]
+    assert all(status["sql_error"] in output for output in outputs)
+    assert PASSWORD not in str([outputs, cluster.get_json(name, "/v1/schema"), cluster.read_log(name)])

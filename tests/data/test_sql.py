@@ -1,0 +1,136 @@
+"""The rows of a SQL query give the notes of the equivalent CSV file. The rows are synthetic."""
+
+import time
+
+import pytest
+
+from peermoe.columns.declaration import parse_declaration
+from peermoe.config import NoteFormat
+from peermoe.data.exports import ExportDirectory, check_exports
+from peermoe.data.notes import _NoteParser, parse_notes
+from peermoe.data.schema import bind_columns
+from peermoe.data.sql import fetch_result
+from peermoe.errors import InputError
+from tests.data.test_visits import LABELS
+from tests.support.postgresql import INITDB, PASSWORD, execute_sql, run_postgresql
+
+QUERY = "SELECT * FROM visits WHERE text NOT LIKE '%:draft%' ORDER BY visit_id;"
+
+
+@pytest.fixture(scope="module")
+def server_url():
+    if not INITDB:
+        pytest.skip("PostgreSQL is not installed")
+    with run_postgresql() as url:
+        yield url
+
+
+@pytest.fixture
+def url(server_url):
+    execute_sql(server_url, "DROP TABLE IF EXISTS visits")
+    execute_sql(server_url, "CREATE TABLE visits (visit_id int, text text, temp numeric, label int)")
+    execute_sql(server_url, "INSERT INTO visits VALUES (1, 'cough', 38.50, 4), (2, 'chest pain', NULL, 2)")
+    return server_url
+
+
+class Follower:
+    def __init__(self, directory, url, query=QUERY):
+        self._now = time.time()
+        note_format = NoteFormat(sql_url=url, sql_query=query)
+        self._exports = ExportDirectory(directory, LABELS, note_format, lambda: self._now)
+
+    def poll_notes(self):
+        """Return the last snapshot of a query and of the read that follows it."""
+        snapshots = []
+        for _ in range(2):
+            self._now += 1000
+            snapshots.append(self._exports.poll_notes())
+        return snapshots[1] or snapshots[0]
+
+
+def test_rows_read_like_a_table(url, tmp_path):
+    text = 'fi\u00e8vre, 2" cut,3\nrash,2'
+    execute_sql(url, "INSERT INTO visits VALUES (3, :text, 37, 3), (4, 'limp', 37, NULL)", {"text": text})
+    columns = list(map(parse_declaration, ["text:text", "temp:number"]))
+    note_format = bind_columns(NoteFormat(encoding="cp1252", sql_url=url, sql_query=QUERY), columns)
+    table = 'text,temp,label\ncough,38.50,4\nchest pain,,2\n"fi\u00e8vre, 2"" cut,3\nrash,2",37,3\nlimp,37,\n'
+    expected = parse_notes(tmp_path / "train.csv", table, LABELS, note_format)
+    assert len(expected.texts) == 3
+    assert check_exports(tmp_path / "sql", LABELS, note_format).train == expected
+    for _ in ("queried", "stored"):
+        assert ExportDirectory(tmp_path / "sql", LABELS, note_format).poll_notes().train == expected
+
+
+def test_insertions_corrections_and_deletions_apply(url, tmp_path, monkeypatch):
+    follower, parsed_texts, add_text = Follower(tmp_path, url), [], _NoteParser.add_text
+    assert list(follower.poll_notes().train.texts) == ["cough", "chest pain"]
+    assert follower.poll_notes() is None
+    monkeypatch.setattr(
+        _NoteParser, "add_text", lambda s, t, **k: parsed_texts.append(t) or add_text(s, t, **k)
+    )
+    execute_sql(url, "INSERT INTO visits VALUES (3, 'rash', 37, 5)")
+    assert list(follower.poll_notes().train.label_indices) == [3, 1, 4]
+    assert "".join(parsed_texts) == '"3","rash","37","5"\r\n'
+    execute_sql(url, "UPDATE visits SET label = 1 WHERE visit_id = 2; DELETE FROM visits WHERE visit_id = 1")
+    notes = follower.poll_notes().train
+    assert (list(notes.texts), list(notes.label_indices)) == (["chest pain", "rash"], [0, 4])
+    assert [b"cough" in path.read_bytes() for path in tmp_path.iterdir()] == [False]
+    execute_sql(url, "DELETE FROM visits")
+    assert not follower.poll_notes().train.texts
+
+
+@pytest.mark.parametrize(
+    ("query", "cause"),
+    [
+        ("SELECT * FROM visit", 'relation "visit" does not exist'),
+        ("SELECT text FROM visits", "lacks the column 'label'"),
+        ("SELECT text, 9 AS label FROM visits", "unknown label '9'"),
+        ("SELECT text, text::int AS label FROM visits", "InvalidTextRepresentation"),
+        ("SELECT text::bytea, label FROM visits", "cast it to text"),
+        ("SELECT * FROM visits FOR UPDATE", "read-only transaction"),
+        ("DELETE FROM visits RETURNING *", "sql_query failed"),
+        ("SELECT 1; COMMIT; DELETE FROM visits", "multiple commands"),
+    ],
+)
+def test_bad_query_is_reported_and_a_restart_keeps_the_notes(url, tmp_path, query, cause):
+    expected, content = Follower(tmp_path, url).poll_notes().train, (tmp_path / "sql_query.csv").read_bytes()
+    for _ in range(2):
+        snapshot = Follower(tmp_path, url, query).poll_notes()
+        assert (snapshot.train, snapshot.problem) == (expected, "unreadable")
+        assert cause in snapshot.sql_error and "cough" not in snapshot.sql_error
+    assert fetch_result(NoteFormat(sql_url=url, sql_query=QUERY)) == content
+
+
+def test_error_ends_when_the_table_returns(url, tmp_path):
+    expected = (follower := Follower(tmp_path, url)).poll_notes().train
+    execute_sql(url, "ALTER TABLE visits RENAME TO moved")
+    assert follower.poll_notes().sql_error
+    execute_sql(url, "ALTER TABLE moved RENAME TO visits")
+    snapshot = follower.poll_notes()
+    assert (snapshot.train, snapshot.problem, snapshot.errors) == (expected, None, [])
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        (PASSWORD, "wrong-secret", "password authentication failed"),
+        (PASSWORD, "a@secret", "%40"),
+        ("://", ":", "DIALECT://"),
+        ("postgresql", "unknown", "unknown"),
+    ],
+)
+def test_bad_url_is_reported_without_its_password(url, old, new, cause):
+    with pytest.raises(InputError, match=cause) as error:
+        fetch_result(NoteFormat(sql_url=url.replace(old, new), sql_query=QUERY))
+    assert "secret" not in str(error.value)
+
+
+def test_sqlite_is_neither_created_nor_written(tmp_path):
+    url = f"sqlite:///{tmp_path}/ehr 1.sqlite"
+    with pytest.raises(InputError, match="unable to open"):
+        fetch_result(NoteFormat(sql_url=url, sql_query=QUERY))
+    assert not list(tmp_path.iterdir())
+    execute_sql(url, "CREATE TABLE visits AS SELECT 1 AS visit_id, 'cough' AS text, 4 AS label")
+    with pytest.raises(InputError, match="readonly"):
+        fetch_result(NoteFormat(sql_url=url, sql_query="DROP TABLE visits"))
+    assert list(Follower(tmp_path / "sql", url).poll_notes().train.texts) == ["cough"]
