@@ -12,6 +12,7 @@ import safetensors.numpy
 from tests.data.test_fhir import create_visit, write_resources
 from tests.support.cluster import COORDINATOR, LocalCluster, NodeApis, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, wait_until
+from tests.support.postgresql import move_notes_to_database, run_database
 from tests.support.tiny_encoder import write_tiny_encoder
 
 LABELS = ["1", "2", "3", "4", "5"]
@@ -81,7 +82,11 @@ def operator(tmp_path):
     write_test_data(data_directory := tmp_path / "data", 5)
     convert_to_fhir(min(path for path in data_directory.iterdir() if path.is_dir()))
     arguments = ("--round-interval", 3600, "--expert-size", "1MB", "--standbys", 1)
-    with LocalCluster(tmp_path, *arguments, data_directory=data_directory) as cluster:
+    with (
+        run_database(tmp_path) as url,
+        LocalCluster(tmp_path, *arguments, data_directory=data_directory) as cluster,
+    ):
+        move_notes_to_database(cluster, cluster.clinic_names[3], url)
         cluster.wait_for_round(1)
         yield Operator(cluster)
 
@@ -92,6 +97,7 @@ def test_fleet_keeps_its_approved_answers_while_the_model_changes(operator, tmp_
     first, wiped, restored = cluster.clinic_names[:3]
     operator.run_rounds(5)
     assert cluster.get_json(first, "/v1/status")["note_count"] > 0
+    assert cluster.get_json(cluster.clinic_names[3], "/v1/status")["note_count"] > 0
     run_command("release", "good")
     run_command("promote", "good", "--reason", "first approval")
     operator.wait_for_release("good")
