@@ -20,6 +20,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Check of the test changes in 0.2.1](test-changes-in-0.2.1.md)
 - [Checking trainers' contributions from outside](traced-trainers.md)
 - [A clinic that restarted on a full disk refused its intact approved model](renumbered-adoption-full-disk.md)
+- [A clinic's own time in a round](clinic-cpu.md)
 - [Clocks, proxies, telemetry and old dependencies](host-environment.md)
 - [The closed vocabulary and text normalisation](closed-vocabulary.md)
 - [Cohorts merge deltas once, on peers](peer-merge.md)
@@ -129,4 +130,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [Where a small network's tokens went](token-waits.md)
 - [The whole model at every clinic](local-model.md)
 - [Whom a round waits for](stragglers.md)
+- [Why 30 clinics score less than with 0.2.2](small-network-accuracy.md)
 - [A SQL source is a CSV file that the clinic writes](sql-source.md)

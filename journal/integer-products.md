@@ -13,7 +13,7 @@ and the output layer are four passes over 51 kB. A clinic's fit has 550 notes an
 | Option | Result |
 |---|---|
 | Freeze the hidden layer, and cache each note's 2,304 features | Not built. The fit would be free, but 98% of an expert would never be trained. |
-| Cache each note's product with the initial codes, as `int8` | Not built. About 6 us a note and expert (calculated), but 26 kB a note, and no gain in the first 12 rounds, in which the gate changes the inputs. |
+| Cache each note's product with the initial codes, as `int16` | Built last, and dropped. It took 28 MB, and a fit took 55 ms against 54: reading the cache costs as much as VNNI's product. It would save about 40 ms without VNNI (calculated). |
 | onnxruntime's integer product, with the codes as an input | Built first. It needs no state, but repacks 5 MB for each expert: 0.7 ms even for one note, and a fit reads 50 experts. |
 | **The same with the codes as a prepacked constant** | Chosen. The experts' matrices are shifted views of one sequence, so with rows that overlap by 64 codes one matrix serves all, and the input is shifted instead. It costs 17% more operations. |
 
@@ -27,6 +27,8 @@ once, so dense and factored weights still agree. A prediction uses three digits,
 | 550 training notes: general; routed | 100; 92 | 29; 26 |
 | 96 notes, exact: general; routed | 13.6; 13.6 | 13.5; 10.7 |
 | The general expert's step on 192 notes: activations; deltas | 28; 17 | 12; 10 |
+
+On an idle processor with only AVX2, 550 training notes took 52 ms instead of 82, and one exact note 0.47 instead of 1.7. **A cost:** 96 exact notes took 22 ms instead of 17.
 
 The deltas gain because the hidden gradient and its line search now share one small tensor of derivatives. Activations are no longer precomputed between rounds, which took up to 40 MB
 and ran twice. **Wrong guess:** that the product was all. `numpy.maximum` of floats and a scalar took a third as long as the integer product; on the same bits as integers it is three times as fast.
