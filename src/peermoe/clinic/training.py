@@ -72,6 +72,7 @@ class Training:
         self.reporter = health
         self.scorer = Scorer(len(context.genesis.model.labels))
         self._checked_shared: Tensors | None = None
+        self._incompatible_columns: list[str] | None = None
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
         self._worker = context.environment.create_worker("trainer", niceness=_BACKGROUND_NICENESS)
@@ -344,7 +345,9 @@ class Training:
     def _check_columns(self, shared: Tensors) -> None:
         if list_columns := getattr(self.trainer, "list_incompatible_columns", None):
             self._checked_shared = shared
-            self._loop.call_soon_threadsafe(self.reporter.set_incompatible_columns, list_columns(shared))
+            if (columns := list_columns(shared)) != self._incompatible_columns:
+                self._incompatible_columns = columns
+                self._loop.call_soon_threadsafe(self.reporter.set_incompatible_columns, columns)
 
     def _adopt_notes(self, notes: LoadedNotes | None) -> None:
         if notes and notes is not self.adopted:

@@ -68,11 +68,16 @@ def find_practice_change(logits: Vector, labels: Indices, routes: Indices) -> in
         return 0
     probabilities, indices = compute_probabilities(logits), np.arange(len(logits), dtype=np.float32)
     residuals = labels - indices @ probabilities
-    is_routed = routes == np.unique(routes)[:, None]
-    totals = is_routed.sum(axis=1, keepdims=True)
-    centred = is_routed * (residuals - is_routed @ residuals[:, None] / totals)
+    totals = np.bincount(routes).clip(1)[:, None]
+    centred = residuals - (np.bincount(routes, residuals) / totals[:, 0])[routes]
     lengths = np.unique(np.geomspace(_MIN_WINDOW_LENGTH, len(labels) // 2, _WINDOW_COUNT).astype(int))
-    sums, counts = (np.cumsum(values[:, ::-1], axis=1)[:, lengths - 1] for values in (centred, is_routed))
+    # A note's expert, and the shortest window that has the note.
+    shape = len(totals), len(lengths) + 1
+    cells = routes * shape[1] + lengths.searchsorted(np.arange(len(labels))[::-1], "right")
+    sums, counts = (
+        np.bincount(cells, weights, shape[0] * shape[1]).reshape(shape)[:, :-1].cumsum(axis=1)
+        for weights in (centred, None)
+    )
     # One chi-square term per expert with notes on both sides, and the sum's distance from its expectation.
     variances = counts * (1 - counts / totals) * (np.square(centred).sum() / len(labels) + _MIN_VARIANCE)
     squares = np.minimum(np.square(sums) / np.maximum(variances, 1e-9), _MAX_SQUARE_PER_NOTE * counts)
