@@ -10,6 +10,7 @@ import json
 import multiprocessing
 import signal
 import statistics
+import sys
 import tempfile
 import time
 from contextlib import ExitStack, aclosing
@@ -28,8 +29,8 @@ from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.manifest import Node
 
 SPREAD_S = 1.2
-# Enough for the old coordinator to return as a standby, and for the lease's grace to settle.
-HEALTHY_ROUND_COUNT = 5
+# Enough for the old coordinator to return as a standby.
+HEALTHY_ROUND_COUNT = 3
 
 
 def create_standby(primary: Node) -> tuple[Node, str]:
@@ -71,7 +72,7 @@ async def measure_failovers(
                 round_number = result.round
                 healthy_durations += [result.duration_s] if healthy_index else []
             await asyncio.sleep(SPREAD_S / 2)
-            is_kill, started_at = index % 2 == 0, time.monotonic()
+            is_kill, started_at = index % 2 == 1, time.monotonic()
             processes[active.name].send_signal(signal.SIGKILL if is_kill else signal.SIGSTOP)
             await control_plane.wait_for_status(client, standby, lambda _: True)
             takeover_s = time.monotonic() - started_at
@@ -85,6 +86,7 @@ async def measure_failovers(
                     "merged_share": merged_count / expected_count,
                 }
             )
+            print(faults[-1], file=sys.stderr)
             if is_kill:
                 processes[active.name] = control_plane.start_coordinator(stack, active)
             processes[active.name].send_signal(signal.SIGCONT)
@@ -112,7 +114,7 @@ def run_benchmark(clinic_count: int, fault_count: int) -> dict[str, Any]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--clinics", type=int, nargs="+", default=[200, 1000])
-    parser.add_argument("--faults", type=int, default=6, help="kills and freezes in turn")
+    parser.add_argument("--faults", type=int, default=6, help="freezes and kills in turn")
     arguments = parser.parse_args()
     raise_descriptor_limit()
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -128,10 +128,10 @@ def test_choice_of_holders_skips_no_peer_of_an_avoided_domain():
 
 def test_plan_of_the_largest_lineage_leaves_before_further_lineages_are_sealed():
     driver = Driver()
-    for clinic, expert in [("a", 0), ("a", 1), ("d", 1)]:
+    for clinic, expert in [("a", 0), *((name, 1) for name in CLINICS)]:
         declaration = control.Declaration(expert, 0, create_digest(expert), create_digest(clinic), 10)
         driver.send_messages(clinic, control.Declare(declaration, True, False))
-        for holder in "bc":
+        for holder in sorted(set(CLINICS) - {clinic})[:2]:
             driver.send_messages(holder, control.Held(declaration.get_pin(clinic), 1.0))
     for clinic in CLINICS:
         driver.send_event(events.MessagesReceived(clinic, [control.Intent(1, {}, [], None)]))

@@ -43,7 +43,7 @@ class Monitor:
         return False
 
     def is_round_unserved(self) -> bool:
-        return self._service.progress.phase in ("saving", "merging", "serving")
+        return self._service.progress.is_round_unserved
 
     def list_results(self) -> Iterable[RoundResult]:
         return self._service.results

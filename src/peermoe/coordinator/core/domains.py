@@ -35,13 +35,15 @@ class FailureDomains:
         for name in names:
             self.index_member(name, any(name in inbound for inbound in self._inbound_names.values()))
 
-    def record_availability(self) -> None:
+    def record_availability(self) -> bool:
+        """Return whether it has changed."""
         available = set()
         for domain, names in self._inbound_names.items():
             if domain and any(map(self._can_hold, names)):
                 available.add(domain)
-        if available != self._outbox.state.domains.available:
+        if has_changed := available != self._outbox.state.domains.available:
             self._outbox.append_record(DomainsAvailable(domains=tuple(sorted(available))))
+        return has_changed
 
     def list_domains(self, names: Iterable[str]) -> set[str]:
         """Return the declared domains of `names`."""

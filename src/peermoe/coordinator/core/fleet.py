@@ -68,9 +68,6 @@ class Member:
     def bandwidth_mbps(self) -> float:
         return min(self.uplink_mbps, self.downlink_mbps)
 
-    def can_store(self, now: float) -> bool:
-        return self.is_live and self.peer is not None and not self.is_leaving and self.disk_full_until < now
-
 
 @dataclass(slots=True)
 class PendingRevocation:
@@ -150,13 +147,20 @@ class Fleet:
         return author in self.revocations and not self.revocations[author].keeps_contributions
 
     def can_store(self, name: str) -> bool:
-        member = self.members.get(name)
-        return member is not None and member.can_store(self.now)
+        return self._can_store((name,))
 
     def can_hold(self, *names: str) -> bool:
+        return self._can_store(names) and self.isolated_names.isdisjoint(names)
+
+    def _can_store(self, names: Iterable[str]) -> bool:
+        members, now = self.members, self.now
         for name in names:
-            member = self.members.get(name)
-            if member is None or not member.can_store(self.now) or name in self.isolated_names:
+            member = members.get(name)
+            if (
+                not (member and member.is_live and member.peer)
+                or member.is_leaving
+                or member.disk_full_until >= now
+            ):
                 return False
         return True
 

@@ -387,9 +387,10 @@ class Round:
             return
         self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
         due = [key for key, entry in collecting.items() if is_overdue or entry.unsaved <= unawaited]
-        sealed_count = 0
+        # A large fleet's pause between flushes is longer too.
+        sealed_count, max_count = 0, max(_MAX_SEALED_COUNT, len(self._fleet.members))
         for lineage in sorted(due, key=lambda key: -len(self._state.lineages[key].pending)):
-            self.has_due_seals = sealed_count >= _MAX_SEALED_COUNT and self._fleet.now < self.merge_deadline
+            self.has_due_seals = sealed_count >= max_count and self._fleet.now < self.merge_deadline
             if self.has_due_seals:
                 return
             sealed_count += len(self._state.lineages[lineage].pending)

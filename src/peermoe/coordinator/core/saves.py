@@ -142,13 +142,15 @@ class SaveTracker:
         pin, declaration, fleet = reports.pin, message.declaration, self._context.fleet
         author, masking = pin.clinic, declaration.masking
         if masking:
-            # Status must show a missing domain before a save does without it.
-            fleet.domains.record_availability()
             keepers = list_live_keepers(fleet, reports, author)
-            if not survives_one_failure(fleet, keepers):
-                if len(masking.key_holders) < SHARE_COUNT and self._lacks_shares(pin, declaration):
-                    # It was masked while a domain was missing, which has returned.
-                    self._send_holders(pin, message)
+            is_protected = survives_one_failure(fleet, keepers)
+            # Status must show a missing domain before a save does without it.
+            if (
+                not (is_protected and fleet.domains.has_three_domains())
+                and fleet.domains.record_availability()
+            ):
+                is_protected = survives_one_failure(fleet, keepers)
+            if not is_protected:
                 return
             holders = choose_masked_holders(fleet, keepers, author)
         else:

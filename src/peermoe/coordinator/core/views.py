@@ -27,6 +27,10 @@ class Progress(NamedTuple):
     run_round_count: int = 0
     phase: str = "waiting"
 
+    @property
+    def is_round_unserved(self) -> bool:
+        return self.phase in ("saving", "merging", "serving")
+
 
 class RoundView(NamedTuple):
     """The round that is open in this epoch. The deadlines are monotonic times."""
