@@ -14,3 +14,10 @@ A result is parsed before it replaces the file, or a query that lost a column wo
 Such cells are now normalised to one line first.
 
 PostgreSQL's conversion errors quote the value, and SQLAlchemy reports the end of a password with an unescaped `@` as the host. Neither message is passed on.
+
+Measured with PostgreSQL on loopback, on a shared AMD EPYC under load: wall time of `ExportDirectory.poll_notes`, with an identifier, a date and a note of 80 characters in each row.
+
+| Rows | First read | Unchanged (3 runs) | One row added | First row deleted |
+|---|---|---|---|---|
+| 200 | 0.08 s | 0.02 s | 0.04 s | 0.05 s |
+| 200,000 | 6.0 s | 1.4 to 1.8 s | 2.0 s | 6.9 s |

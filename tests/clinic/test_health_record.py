@@ -1,12 +1,15 @@
 """A running clinic reads a database, and answers CDS Hooks calls. The notes and resources are synthetic."""
 
+import socket
+import subprocess
+
 import pytest
 
 from peermoe.protocol.answers import IgnoredField, Prediction, Predictions
 from peermoe.serving.cds_hooks import create_card
 from tests.data.test_fhir import create_visit
 from tests.support.cluster import LocalCluster, write_test_data
-from tests.support.commands import run_peermoe, send_request
+from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
 from tests.support.postgresql import PASSWORD, execute_sql, move_notes_to_database, run_database
 
 TEXT = "chest pain since this morning, short of breath"
@@ -70,6 +73,22 @@ def test_incomplete_calls_are_refused(cluster):
     assert call_hook(cluster, call | {"hook": "order-sign"}).status == 400
     assert cluster.send_request(node.name, "POST", "/cds-services/other", call).status == 404
     assert send_request(node.api_url, None, "POST", "/cds-services/patient-view", call).status == 401
+
+
+def test_serve_answers_hooks(cluster, tmp_path):
+    name, model_file = cluster.clinic_names[0], tmp_path / "model.safetensors"
+    run_peermoe("export", "--cluster", cluster.manifest_file, "--clinic", name, "--output", model_file)
+    (token_file := tmp_path / "token").write_text("synthetic-token-for-serve")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    arguments = "--model-file", model_file, "--token-file", token_file, "--port", str(port)
+    with subprocess.Popen([*PEERMOE, "serve", *arguments]) as process:
+        try:
+            request = f"http://127.0.0.1:{port}", token_file.read_text(), "POST", "/cds-services/patient-view"
+            (card,) = wait_until(lambda: send_request(*request, create_call(TEXT))).parse_json()["cards"]
+        finally:
+            process.terminate()
+    assert card["summary"].startswith("Suggested label")
 
 
 def test_names_stay_text_in_a_card():

@@ -33,6 +33,7 @@ _COMMANDS: Final = {
     "token": "peermoe.cli.tokens:app",
     "rollback": "peermoe.cli.release:roll_back_model",
     "revoke": "peermoe.cli.revocation:revoke_nodes",
+    "rotate-key": "peermoe.cli.key_rotation:rotate_key",
     "domain": "peermoe.cli.domains:app",
     "accept-loss": "peermoe.cli.operation:accept_loss",
     "leave": "peermoe.cli.operation:leave_network",

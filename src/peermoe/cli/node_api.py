@@ -35,7 +35,7 @@ _WAIT_MESSAGE = (
 )
 
 
-def _get_login_name() -> str:
+def get_login_name() -> str:
     # A container's user ID may have no name.
     with suppress(KeyError, OSError):
         return os.environ.get("SUDO_USER") or getpass.getuser()
@@ -59,7 +59,7 @@ class NodeApi:
         """Return the content and the headers. Raises RefusalError if the node refuses or does not answer."""
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         if self.is_coordinator and method != "GET":
-            for name, text in (("X-User", _get_login_name()), ("X-Reason", self.reason)):
+            for name, text in (("X-User", get_login_name()), ("X-Reason", self.reason)):
                 headers[name] = quote(text, errors="replace")
         try:
             with closing(

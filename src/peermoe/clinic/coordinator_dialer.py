@@ -111,6 +111,7 @@ class CoordinatorDialer:
         for attempt_index in itertools.count():
             wait_s = await self._wait_for_tokens(address, rank, is_first=not attempt_index)
             dialled_at, connected = self._loop.time(), asyncio.Event()
+            identity = self._endpoint.identity
             min_uptime_s = loop.get_min_uptime_s(self.epoch_grant_count)
             result = await self._dial_coordinator(
                 address, credentials, connected.set, rank, min_uptime_s, wait_s
@@ -143,6 +144,9 @@ class CoordinatorDialer:
                     self._loop.time(),
                 )
             self.last_error = f"{address}: {str(error) or type(error).__name__}"
+            if identity != self._endpoint.identity:
+                # A refusal of the previous key says nothing about the new one.
+                error = ConnectionResetError("the key was rotated")
             self.is_revoked |= not credentials and isinstance(error, RefusalError) and error.code == "revoked"
             self.changed.notify_waiters()
             is_rejection = isinstance(error, RefusalError) or _REJECTED_CERTIFICATE_PATTERN.search(str(error))

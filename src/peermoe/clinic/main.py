@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from peermoe.clinic.api import ClinicApi
+from peermoe.clinic.key_rotation import KeyRotation, install_rotated_key
 from peermoe.clinic.model_storage import is_small_builtin_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process
@@ -58,6 +59,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         api = msgspec.structs.replace(config.api, port=api_port, tls=None)
         config = msgspec.structs.replace(config, api=api)
     for credentials in filter(None, (config.credentials, config.witness)):
+        install_rotated_key(credentials)
         verify_certificate(credentials.certificate_file, credentials.ca_file)
     enrolled_at = get_issue_time(load_certificate(config.credentials.certificate_file))
     genesis = load_current_genesis(config)
@@ -91,6 +93,8 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             )
         )
         api = StorageApi(node) if config.role == "storage" else ClinicApi(node, child)
+        rotation = KeyRotation(config, node.endpoint, tasks)
+        api.server.application.router.add_post("/v1/key-rotations", rotation.rotate_keys)
         await api.server.start_serving(tasks, has_own_thread=True)
 
     run_node(config, start_node)

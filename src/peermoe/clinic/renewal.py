@@ -5,6 +5,7 @@ import logging
 import random
 import time
 from collections.abc import Callable
+from typing import TypeVar
 
 from cryptography import x509
 
@@ -18,11 +19,22 @@ from peermoe.storage.files import replace_file
 
 logger = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
+# A renewal must not write the old key's certificate over that of a rotation.
+credentials_lock = asyncio.Lock()
+
+
+def send_enrolment_request(
+    config: ClinicConfig, credentials: Credentials, path: str, body: object, reply_type: type[T]
+) -> T:
+    client = EnrolmentClient(config.enrolment_addresses, create_node_context(credentials), config.source_host)
+    return client.send_request(path, body, reply_type)
+
 
 def _renew_certificate(config: ClinicConfig, credentials: Credentials) -> None:
     """The key stays the same, so the ledger needs no record and a revocation covers every certificate."""
-    client = EnrolmentClient(config.enrolment_addresses, create_node_context(credentials), config.source_host)
-    issued = client.send_request("/v1/renewals", {}, IssuedCertificate)
+    issued = send_enrolment_request(config, credentials, "/v1/renewals", {}, IssuedCertificate)
     expires_at = x509.load_pem_x509_certificate(issued.certificate).not_valid_after_utc
     if expires_at.timestamp() <= time.time():
         raise InputError(
@@ -42,7 +54,8 @@ async def _keep_renewed(
                 retry_s = POLL_S
                 await asyncio.sleep(min(MAX_SLEEP_S, renewal_time - time.time()))
                 continue
-            await asyncio.to_thread(_renew_certificate, config, credentials)
+            async with credentials_lock:
+                await asyncio.to_thread(_renew_certificate, config, credentials)
             reload_credentials()
             logger.info("renewed %s", credentials.certificate_file)
         except (InputError, RefusalError) as error:

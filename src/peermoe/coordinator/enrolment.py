@@ -106,6 +106,7 @@ class EnrolmentListener:
         self._round_interval_s = config.rounds.interval_s
         self._round_deadline_s = compute_deadline(service.genesis, config.rounds, slowest_uplink_mbps=10.0)
         self._ledger = service.ledger
+        self._service = service
         self._meter = service.meter
         self._endpoint = service.endpoint
         assert service.endpoint.commands
@@ -137,6 +138,8 @@ class EnrolmentListener:
         application.router.add_post("/v1/network", self._describe_network)
         application.router.add_post("/v1/enrolments", self._enrol_clinic)
         application.router.add_post("/v1/renewals", self._renew_certificate)
+        application.router.add_post("/v1/keys", self._add_key)
+        application.router.add_post("/v1/rotations", self._revoke_other_keys)
         application.router.add_post("/v1/probes", self._probe_port)
         application.router.add_post("/v1/invitations", self._change_invitations)
         application.router.add_post("/v1/offline-changes", self._commit_offline_changes)
@@ -313,6 +316,19 @@ class EnrolmentListener:
         identity, key = self._authenticate_node(request)
         certificate = self._registrar.renew_certificate(identity, key)
         return create_json_response(certificate)
+
+    async def _add_key(self, request: web.Request) -> web.Response:
+        identity, body = self._authenticate_node(request)[0], await decode_body(request, messages.KeyRequest)
+        return create_json_response(await self._registrar.add_key(identity, body.signing_request))
+
+    async def _revoke_other_keys(self, request: web.Request) -> web.Response:
+        identity = self._authenticate_node(request)[0]
+        body = await decode_body(request, messages.RotationRequest)
+        event = EnrolmentDecided(tuple(self._registrar.list_rotation_records(identity)))
+        actor = identity.name + (f" ({body.user})" if body.user else "")
+        self._service.get_core().send_event(Attributed(event, actor, body.reason))
+        await self._service.wait_for_commit()
+        return create_json_response({})
 
     async def _probe_port(self, request: web.Request) -> web.Response:
         """Only the caller's own IP address is dialled, so that a member cannot scan other hosts."""

@@ -53,9 +53,13 @@ def compute_fingerprint(key: PublicKeyTypes) -> str:
     return hashlib.sha256(encoded).hexdigest()[:32]
 
 
-def write_key(path: Path, key: PrivateKey) -> None:
+def encode_key(key: PrivateKey) -> bytes:
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    replace_file(path, key.private_bytes(encoding, key_format, serialization.NoEncryption()))
+    return key.private_bytes(encoding, key_format, serialization.NoEncryption())
+
+
+def write_key(path: Path, key: PrivateKey) -> None:
+    replace_file(path, encode_key(key))
 
 
 def load_key(path: Path) -> PrivateKey:

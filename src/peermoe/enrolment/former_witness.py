@@ -1,6 +1,7 @@
 """A host remembers that its witness's key is revoked, so that it needs no ledger to know that again."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Container
 from pathlib import Path
@@ -36,6 +37,10 @@ async def record_revocation(witness: Credentials, get_revoked_keys: Callable[[],
     identity = load_identity(witness.certificate_file)
     while identity.key not in get_revoked_keys():
         await asyncio.sleep(POLL_S)
+        if identity.key in get_revoked_keys():
+            # The key may have been rotated.
+            with contextlib.suppress(InputError):
+                identity = load_identity(witness.certificate_file)
     logger.info("the key of %s is revoked, so this clinic no longer hosts it", identity.name)
     try:
         await asyncio.to_thread(replace_file, _get_marker_file(witness), identity.key.encode())

@@ -7,6 +7,8 @@ import msgspec
 from peermoe.config import Address, NonNegative
 from peermoe.ledger.records import NetworkCreated
 
+_PRINTABLE_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]*\Z"
+
 
 class NetworkQuery(msgspec.Struct):
     """POST /v1/network. A node with a certificate needs no token."""
@@ -49,6 +51,19 @@ class EnrolmentReply(msgspec.Struct):
     witness: IssuedCertificate | None = None
     # The witness has never run on any machine.
     is_founding: bool = False
+
+
+class KeyRequest(msgspec.Struct):
+    """POST /v1/keys: enrol a further key for the caller."""
+
+    signing_request: bytes
+
+
+class RotationRequest(msgspec.Struct):
+    """POST /v1/rotations: revoke the caller's other keys."""
+
+    user: Annotated[str, msgspec.Meta(pattern=_PRINTABLE_PATTERN, max_length=64)] = ""
+    reason: Annotated[str, msgspec.Meta(pattern=_PRINTABLE_PATTERN, max_length=500)] = ""
 
 
 class InvitationRequest(msgspec.Struct):

@@ -23,7 +23,7 @@ from peermoe.enrolment.messages import (
 )
 from peermoe.enrolment.offline_store import Entry, OfflineChanges, OfflineStore
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.records import InvitationsChanged, NodeEnrolled, Record
+from peermoe.ledger.records import InvitationsChanged, NodeEnrolled, NodeRevoked, Record
 from peermoe.ledger.state import LedgerState, create_state
 from peermoe.transport.tls import WITNESS_ROLE, Identity
 
@@ -250,11 +250,33 @@ class Registrar:
             raise RefusalError("revoked", f"the key of {identity.name} is revoked")
 
     def renew_certificate(self, identity: Identity, key: EllipticCurvePublicKey) -> IssuedCertificate:
-        if identity.key not in self._require_state().get_keys(identity.role, identity.name):
+        self._require_keys(identity)
+        return self._issue_certificate(identity.name, identity.role, key)
+
+    async def add_key(self, identity: Identity, signing_request: bytes) -> IssuedCertificate:
+        """The first step of a rotation. The caller's present key stays valid."""
+        self._require_keys(identity)
+        state, (name, role, _), key = self._require_state(), identity, _parse_key(signing_request)
+        if name in state.excluded_clinics:
+            raise RefusalError("revoked", f"{name} is being revoked")
+        fingerprint = authority.compute_fingerprint(key)
+        if fingerprint in state.revoked_keys or f"rotation/{fingerprint}" in state.used_invitations:
+            raise RefusalError("bad_request", f"the key {fingerprint} is not new")
+        record = NodeEnrolled(name=name, role=role, key=fingerprint, invitation=f"rotation/{fingerprint}")
+        await self._ledger.commit_records(record)
+        return self._issue_certificate(name, role, key)
+
+    def list_rotation_records(self, identity: Identity) -> list[Record]:
+        """Return the records of a rotation's second step. Under their role, the node stays a member."""
+        keys = tuple(sorted(self._require_keys(identity) - {identity.key}))
+        return [NodeRevoked(name=identity.name, role="rotation", keys=keys, reason="rotated")] if keys else []
+
+    def _require_keys(self, identity: Identity) -> set[str]:
+        if identity.key not in (keys := self._require_state().get_keys(identity.role, identity.name)):
             raise RefusalError(
                 "forbidden", f"{identity.name} is not an enrolled {identity.role} with this key"
             )
-        return self._issue_certificate(identity.name, identity.role, key)
+        return keys
 
     def _check_former_witness(self, clinic: str, name: str, key: str) -> None:
         """Raise RefusalError if the witness that `clinic` has hosted may still be one."""

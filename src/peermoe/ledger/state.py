@@ -543,6 +543,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
         sealed_ids = {identity for batch in batches for identity in batch.contribution_ids}
         _check_rule(sealed_ids.isdisjoint(record.retired_contributions), "a contribution is sealed", record)
         self.keys.get(record.role, {}).pop(record.name, None)
+        if record.role == "rotation":
+            for keys_by_name in self.keys.values():
+                keys_by_name.get(record.name, set()).difference_update(record.keys)
         self.revoked_keys.update(record.keys)
         self.invitations.add_revocation(self.sequence + 1, record)
         if record.role == "clinic":

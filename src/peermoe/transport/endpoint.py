@@ -116,6 +116,7 @@ class Endpoint:
     def reload_credentials(self) -> None:
         """Use the current certificate files for new connections."""
         self._streams.reload_credentials()
+        self.identity = self._streams.load_identity(self._credentials)
 
     async def dial_node(
         self,

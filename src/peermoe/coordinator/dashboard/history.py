@@ -127,6 +127,8 @@ class History(msgspec.Struct, kw_only=True):
                 names = sorted(set(record.clinics).difference(record.renumbered_clinics))
                 others = f" and {len(names) - 3} more" if names[3:] else ""
                 return f"Release {record.name} promoted to {', '.join(names[:3]) or 'all clinics'}{others}"
+            case records.NodeRevoked(role="rotation"):
+                return f"The key of {record.name} was rotated"
             case records.NodeRevoked():
                 return f"{record.role.capitalize()} {record.name} {record.reason}"
             case records.EpochStarted() if self.ledger_round:
