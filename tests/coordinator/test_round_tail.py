@@ -103,6 +103,20 @@ def test_large_fleet_waits_in_proportion_to_its_stragglers():
     assert not timer.delays_too_many(1.4, 2)
 
 
+@pytest.mark.parametrize(
+    ("unfinished_indices", "is_omitted"), [([0, 1], True), ([0, 1, 2], False), ([299], False)]
+)
+def test_seal_omits_at_most_one_in_125_clinics_of_each_link_class(unfinished_indices, is_omitted):
+    members = {
+        str(index): Member(str(index), uplink_mbps=10 if index < 260 else 1000) for index in range(380)
+    }
+    unfinished = set(map(str, unfinished_indices))
+    finished, timer = members.keys() - unfinished, StragglerTimer(0.0)
+    assert not timer.has_expired(2.0, len(finished), len(unfinished))
+    assert not timer.can_omit_clinics(2.0, unfinished, finished, members)
+    assert timer.can_omit_clinics(2.11, unfinished, finished, members) == is_omitted
+
+
 def test_clinic_that_is_slow_whenever_it_has_roles_gets_them_with_exponential_backoff():
     members = [Member(name) for name in AUTHORS]
     rounds_with_roles = []

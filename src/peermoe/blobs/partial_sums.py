@@ -18,10 +18,14 @@ MAX_SMALL_SUM_BYTES = 1 << 20
 
 
 def offer_sum(
-    exchange: BlobExchange, tasks: TaskOwner, transfer: Transfer, contribution_ids: list[str]
+    exchange: BlobExchange,
+    tasks: TaskOwner,
+    transfer: Transfer,
+    contribution_ids: list[str],
+    max_inline_bytes: int = MAX_SMALL_SUM_BYTES,
 ) -> PartialSum | BulkData:
     """Return the reply to the request."""
-    if transfer.size <= MAX_SMALL_SUM_BYTES:
+    if transfer.size <= max_inline_bytes:
         reply = PartialSum(transfer.digest, transfer.size, contribution_ids, bytes(transfer.data))
         return BulkData(memoryview(msgspec.msgpack.encode(reply)), transfer.priority)
     # The offer must exist before the reply leaves, which is before a new task first runs.

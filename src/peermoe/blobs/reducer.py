@@ -37,6 +37,8 @@ T = TypeVar("T")
 _CHUNK_BYTES = 6 << 20
 # Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
 _MAX_LEAF_BYTES, _MIN_LEAF_SLOT_COUNT = 48 << 20, 2
+# Each root asks both reducers of a node. It downloads a larger sum only from the first that answers.
+_MAX_INLINE_SUM_BYTES = 256 << 10
 
 
 class Sum(NamedTuple):
@@ -80,7 +82,7 @@ class Reducer:
         reach_crash_point("reducer.before_sum")
         transfer, contribution_ids = await self._encode_node(request.node, request.priority)
         reach_crash_point("reducer.after_sum")
-        return offer_sum(self._exchange, self._tasks, transfer, contribution_ids)
+        return offer_sum(self._exchange, self._tasks, transfer, contribution_ids, _MAX_INLINE_SUM_BYTES)
 
     def start_sum(
         self, node: SumNode, priority: int = Priority.MERGE

@@ -78,8 +78,8 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     | WitnessRequest
 )
 
-# Saves wait for the checks of uploads. Merges yield to a round's training.
-_WORKER_NICENESS, _MERGE_NICENESS = 5, 8
+# Saves wait for the checks of uploads. A merge precedes training, because all its authors wait for it.
+_WORKER_NICENESS, _MERGE_NICENESS = 5, 2
 _CACHED_EXPERT_COUNT = 3
 _MIN_CACHE_BYTES = 8 << 20
 # The clinic joins without its notes if reading them makes no progress for this long.

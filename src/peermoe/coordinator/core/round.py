@@ -462,8 +462,15 @@ class Round:
             # These have only just returned, and catch up before they train.
             self._late |= awaited
             return
+        is_expired = timer.has_expired(now, len(self._saved), len(awaited))
+        if awaited and timer.deadline < math.inf and not is_expired:
+            unsaved = (self._saving | self._awaiting_intent) - self._fleet.absent_names - self._interrupted
+            if timer.can_omit_clinics(now, unsaved, self._saved, self._fleet.members):
+                # This is no miss: later rounds await them as usual.
+                self._late |= awaited
+                return
         if not (
-            timer.has_expired(now, len(self._saved), len(awaited))
+            is_expired
             or timer.delays_too_many(now, len(awaited))
             or (timer.deadline < math.inf and all(map(self._is_late_again, awaited)))
         ):

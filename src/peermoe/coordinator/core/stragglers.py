@@ -2,7 +2,8 @@
 
 import math
 import statistics
-from collections.abc import Collection, Mapping
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
 
 from peermoe.coordinator.core.fleet import Member
 
@@ -12,6 +13,10 @@ _FINISHED_RATIO = 9
 _MIN_GRACE_S = 1.1
 # One straggler may delay this many clinics for the whole grace period, and more clinics for a part of it.
 _MAX_DELAYED_COUNT = 150
+# A seal may omit one of this many clinics of each link class, which keeps each class's inclusion above 99%.
+_MIN_CLINICS_PER_OMITTED = 125
+# Those clinics get this part of the grace period.
+_OMITTED_GRACE_FRACTION = 1 / 20
 # A clinic is slow if it trains for longer than this multiple of the median, plus the margin.
 _SLOW_RATIO, _SLOW_MARGIN_S = 3, 0.3
 _MAX_BACKOFF_EXPONENT = 6
@@ -26,6 +31,7 @@ class StragglerTimer:
         self._started_at = started_at
         self._grace_s = math.inf
         self._progress = (0, started_at)
+        self._omission_deadline = math.inf
 
     def has_expired(self, now: float, finished_count: int, awaited_count: int) -> bool:
         if finished_count != self._progress[0]:
@@ -42,6 +48,25 @@ class StragglerTimer:
         """
         finished_count, finished_at = self._progress
         return (now - finished_at) * finished_count > self._grace_s * _MAX_DELAYED_COUNT * awaited_count
+
+    def can_omit_clinics(
+        self, now: float, unfinished: set[str], finished: set[str], members: Mapping[str, Member]
+    ) -> bool:
+        """Whether `unfinished` fit each link class's budget, and have had their part of the grace period."""
+        max_count = len(finished) // _MIN_CLINICS_PER_OMITTED
+        if self._omission_deadline == math.inf and len(unfinished) <= max_count:
+            finished_counts = _count_link_classes(members[name] for name in finished)
+            if all(
+                _MIN_CLINICS_PER_OMITTED * count <= finished_counts[link_class]
+                for link_class, count in _count_link_classes(members[name] for name in unfinished).items()
+            ):
+                self._omission_deadline = now + _OMITTED_GRACE_FRACTION * self._grace_s
+        return now >= self._omission_deadline
+
+
+def _count_link_classes(members: Iterable[Member]) -> Counter[tuple[int, bool]]:
+    """A link class is an octave of uplink rates, with or without inbound connections."""
+    return Counter((int(member.uplink_mbps).bit_length(), member.peer is None) for member in members)
 
 
 def list_overdue_members(served_s: Mapping[Member, float], committed_s: float) -> list[Member]:
