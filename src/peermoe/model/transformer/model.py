@@ -13,7 +13,7 @@ from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
 from peermoe.model.privacy import PrivacySettings, create_budget
 from peermoe.model.protocol import SHARED, ModelSpec, Rank, Tensors, Trainer
-from peermoe.model.transformer import initial_head, share
+from peermoe.model.transformer import initial_head, private_gradient, share
 from peermoe.model.transformer.files import find_encoder_files
 from peermoe.model.transformer.options import (
     BUILTIN_WEIGHTS,
@@ -80,6 +80,7 @@ def create_spec(
 
         spec = msgspec.structs.replace(spec, privacy=create_budget(privacy, measure_feature_norm(encoder)))
         shared_shapes[TERM_WEIGHTS] = (label_count * bucket_count,)
+        shared_shapes[private_gradient.SQUARES] = (encoder.width + bucket_count,)
     head_shapes = {HEAD_WEIGHT: (label_count, encoder.width), HEAD_BIAS: (label_count,)}
     head_shapes |= spec.expert_shapes if is_blend else {}
     general_ranks = dict.fromkeys(encoder.matrix_names, Rank(1, parsed.general_rank))

@@ -20,6 +20,8 @@ from peermoe.model.transformer.terms import TermDesign
 
 # An update's only tensor: the gradient, of shape (labels, features and buckets), and then the note count.
 SUMS: Final = "sums"
+# A shared tensor, so that it survives a failover: each input's squared gradient, summed over the rounds.
+SQUARES: Final = "gradient_squares"
 
 # The integers that stand for an input of 1, for a residual of 1, and for one note in the count.
 _INPUT_SCALE = _RESIDUAL_SCALE = _COUNT_SCALE = 128
@@ -29,11 +31,13 @@ _MAX_GRADIENT_NORM: Final = math.sqrt(SENSITIVITY**2 - _COUNT_SCALE**2) - 1
 _FEATURE_NORM, _TERM_NORM = 0.5, 0.85
 # With more, the gradient's sum could exceed 32 bits.
 _MAX_NOTE_COUNT: Final = 2_000_000
-_LEARNING_RATE, _MOMENTUM = 45.0, 0.9
+_LEARNING_RATE, _MOMENTUM = 0.06, 0.9
 # The learning rate falls to zero over this last share of the rounds.
 _ANNEALING_SHARE: Final = 0.25
-# Added to the note count for each unit of noise, so that a small network takes smaller steps.
-_DAMPING_NOTE_COUNT: Final = 2000
+# In standard deviations of the noise. An input whose gradient is not far above this takes smaller steps.
+_DAMPING: Final = 5.0
+# With fewer, every emergency term would count as rare for any label set.
+_MIN_NOTE_COUNT: Final = 10
 _FREQUENCY_TABLES: Final = ("linear_frequencies", "expert_frequencies")
 
 
@@ -97,7 +101,7 @@ def sum_gradients(blocks: Sequence[NoteBlock], shared: Tensors, budget: PrivacyB
 
 
 class PrivateAggregator:
-    """Gradient descent with Nesterov momentum. It reads only the noisy sum, so it spends no budget."""
+    """RMSProp with Nesterov momentum. It reads only the noisy sum, so it spends no budget."""
 
     def __init__(self, budget: PrivacyBudget) -> None:
         self._budget = budget
@@ -122,12 +126,15 @@ class PrivateAggregator:
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
         budget, (label_count, width) = self._budget, shared[initial_head.WEIGHT].shape
-        if (note_count := max(float(sums[SUMS][-1]) / _COUNT_SCALE, 0)) > _MAX_NOTE_COUNT:
+        if (note_count := max(float(sums[SUMS][-1]) / _COUNT_SCALE, _MIN_NOTE_COUNT)) > _MAX_NOTE_COUNT:
             message = f"the sum has about {note_count:.0f} notes; expected at most {_MAX_NOTE_COUNT}"
             raise RefusalError("invalid_shared_sum", message)
-        note_count += _DAMPING_NOTE_COUNT * budget.noise_scale * math.sqrt(len(summaries)) / SENSITIVITY
-        gradient = sums[SUMS][:-1].reshape(label_count, -1) / (_INPUT_SCALE * _RESIDUAL_SCALE * note_count)
+        gradient = sums[SUMS][:-1].reshape(label_count, -1).astype(np.float64)
         gradient -= gradient.mean(axis=0)
+        squares = shared[SQUARES] + np.square(gradient).mean(axis=0)
+        gradient /= np.sqrt(squares / round_number) + _DAMPING * budget.noise_scale * math.sqrt(
+            len(summaries)
+        )
         self._velocity = _MOMENTUM * self._velocity + gradient
         remaining_share = 1 - (round_number - 1) / budget.round_count
         rate = _LEARNING_RATE * min(remaining_share / _ANNEALING_SHARE, 1)
@@ -136,6 +143,7 @@ class PrivateAggregator:
         # every emergency term as rare.
         tensors = dict(shared) | {name: np.ones_like(shared[name]) for name in _FREQUENCY_TABLES}
         tensors["note_counts"] = np.full_like(shared["note_counts"], note_count)
+        tensors[SQUARES] = squares.astype(np.float32)
         return tensors | {
             name: (shared[name] + scale * step.reshape(shared[name].shape)).astype(np.float32)
             for (name, scale), step in zip(_list_weight_scales(budget).items(), steps, strict=True)
