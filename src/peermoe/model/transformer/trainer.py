@@ -55,6 +55,8 @@ _MIN_GENERAL_NOTE_COUNT: Final = 16
 # Over all routed experts of a round.
 _MAX_ROUTED_NOTE_COUNT: Final = 32
 _MAX_PERSONAL_NOTE_COUNT: Final = 512
+# The matcher counts no more of a clinic's held-out notes.
+_MAX_SCORED_NOTE_COUNT: Final = 100
 # For the term model, the signatures and the shared update, none of which runs the encoder.
 _MAX_TERM_NOTE_COUNT: Final = 1024
 # The encoder's time grows with the length of the notes, so it gets fewer of those above this mean.
@@ -355,14 +357,18 @@ class TransformerTrainer(SamplingTrainer):
     def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
         """Without an earlier `personalise_model`, no note is scored."""
         parsed, routes = self._notes.parsed, self._notes.parsed.get_routed(shared).routes
-        rows = np.flatnonzero(parsed.is_held_out & ((routes == expert) | (expert == COHORT_EXPERT)))
+        rows = np.flatnonzero(parsed.is_held_out & ((routes == expert) | (expert == COHORT_EXPERT)))[::-1]
         if not (
-            self._common_experts and len(rows := self._notes.limit_rows(rows, _MAX_PERSONAL_NOTE_COUNT, 1))
+            self._common_experts and len(rows := self._notes.limit_rows(rows, _MAX_SCORED_NOTE_COUNT, 1))
         ):
             return HeldOutScore(0, 0.0)
-        experts, states = self._common_experts | {expert: weights}, self._load_states(self._notes, rows)
+        experts = self._common_experts | {expert: weights}
         routes = np.where(routes[rows] == expert, expert, GENERAL_EXPERT)
-        features = self._composer.compute_features(states, routes, experts, self._uses_bfloat16)
+        if expert == COHORT_EXPERT:
+            features = self._features.load_features(self._notes.select_texts(rows), experts[GENERAL_EXPERT])
+        else:
+            states = self._load_states(self._notes, rows)
+            features = self._composer.compute_features(states, routes, experts, self._uses_bfloat16)
         features -= shared[initial_head.FEATURE_MEAN]
         design = create_design(parsed.get_routed(shared), rows, shared)
         logits = forward.compute_logits(features, design, routes, shared, experts.__getitem__)
