@@ -13,7 +13,7 @@ from peermoe.model import registry
 from peermoe.model.deltas import expand_delta
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.factors import FactoredMatrix, Factors
-from peermoe.model.transformer import share
+from peermoe.model.transformer import personal, share
 from peermoe.model.transformer.cohort import COHORT_EXPERT
 from peermoe.simulation import exact
 from peermoe.simulation.network import Settings, SimulatedNetwork
@@ -312,8 +312,8 @@ def test_expert_without_enough_notes_is_trained_once_it_is_assigned(network):
 @pytest.mark.parametrize("fixture_name", ["network", "blend"])
 def test_export_predicts_with_a_copy_of_the_encoder_only(request, fixture_name, encoder_directory, tmp_path):
     network = request.getfixturevalue(fixture_name)
-    personal, path = network.trainers[CLINIC].export_personal(), tmp_path / "model.safetensors"
-    path.write_bytes(write_model_file(network.model.spec, network.shared, network.export_experts(), personal))
+    parts, path = network.trainers[CLINIC].export_personal(), tmp_path / "model.safetensors"
+    path.write_bytes(write_model_file(network.model.spec, network.shared, network.export_experts(), parts))
     (tmp_path / "copy").symlink_to(encoder_directory)
     model = load_offline_model(path, encoder_directory=tmp_path / "copy")
     assert np.array_equal(model.predict_probabilities(TEXTS), network.predict_texts(CLINIC, TEXTS))
@@ -364,3 +364,13 @@ def test_undecided_evidence_favours_the_encoder_only_in_a_large_network(note_cou
     for _ in range(8):
         evidence = share.update_evidence(evidence, zeros, note_count)
     assert (share.get_builtin_share({share.EVIDENCE: evidence}) < 0.5) == favours_encoder
+
+
+def test_personal_fit_reverses_the_head_of_a_cohort_with_the_opposite_practice():
+    generator = np.random.default_rng(0)
+    features = generator.normal(size=(1060, 384)).astype(np.float32)
+    weight = generator.normal(0, 0.1, (2, 384)).astype(np.float32)
+    cohort, logits = {"output_weight": weight, "output_bias": np.zeros(2, np.float32)}, weight @ features.T
+    labels, routes = logits.argmin(axis=0), np.zeros(len(features), np.intp)
+    parts = personal.fit_parts(logits[:, :60], features[:60], routes[:60], labels[:60], False, cohort)
+    assert np.mean(parts.correct_logits(logits, features, routes).argmax(axis=0)[60:] == labels[60:]) > 0.9

@@ -9,13 +9,15 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.solver import solve_logistic
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT
 from peermoe.model.neural.dense import DenseDesign
-from peermoe.model.protocol import Vector
+from peermoe.model.protocol import Tensors, Vector
+from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT
 
 # Of the Gaussian priors. The head's is for centred features whose mean squared length is 1.
 _BIAS_PRECISION: Final = 3.0
 _HEAD_PRECISION: Final = 3.0
 # Further precision of `fit_bias`, per note.
 _TRAINING_BIAS_PRECISION: Final = 0.01
+_COHORT_SCALE_PRECISION: Final = 1.0
 _ITERATION_COUNT: Final = 12
 
 
@@ -27,6 +29,18 @@ class PersonalParts(NamedTuple):
 
     def correct_logits(self, logits: Vector, features: Vector, routes: Indices) -> Vector:
         return personal.apply_offsets(logits + self.head @ features.T, routes, self.offsets)
+
+
+class _ScaleDesign(NamedTuple):
+    """The weights are a bias for each label, and a factor on `logits`."""
+
+    logits: Vector
+
+    def multiply_weights(self, weights: Vector) -> Vector:
+        return np.asarray(weights[:-1, None] + weights[-1] * self.logits)
+
+    def multiply_residuals(self, residuals: Vector) -> Vector:
+        return np.append(residuals.sum(axis=1), np.vdot(residuals, self.logits))
 
 
 def create_zero_parts(label_count: int, width: int) -> PersonalParts:
@@ -46,10 +60,32 @@ def fit_bias(logits: Vector, labels: Indices) -> Vector:
     return solve_logistic(design, logits.copy(), labels, precision, curvatures, _ITERATION_COUNT)
 
 
+def _fit_cohort_scale(logits: Vector, cohort_logits: Vector, labels: Indices) -> np.float32:
+    """Return how much more of its cohort's head a clinic needs. In the wrong cohort, that is negative."""
+    centred = cohort_logits - cohort_logits.mean(axis=1, keepdims=True)
+    precisions = np.append(np.full(len(logits), _BIAS_PRECISION), _COHORT_SCALE_PRECISION)
+    curvatures = np.append(np.bincount(labels, minlength=len(logits)), np.square(centred).mean(axis=0).sum())
+    arrays = precisions.astype(np.float32), curvatures.astype(np.float32)
+    return np.float32(
+        solve_logistic(_ScaleDesign(centred), logits.copy(), labels, *arrays, _ITERATION_COUNT)[-1]
+    )
+
+
 def fit_parts(
-    logits: Vector, features: Vector, routes: Indices, labels: Indices, is_ordered: bool
+    logits: Vector,
+    features: Vector,
+    routes: Indices,
+    labels: Indices,
+    is_ordered: bool,
+    cohort: Tensors | None = None,
 ) -> PersonalParts:
-    """`logits` has shape (labels, notes), and `features` (notes, width)."""
+    """`logits` has shape (labels, notes) and includes the expert `cohort`. `features` is (notes, width)."""
+    if cohort is not None:
+        cohort_logits = cohort[HEAD_WEIGHT] @ features.T + cohort[HEAD_BIAS][:, None]
+        factor = _fit_cohort_scale(logits, cohort_logits, labels)
+        offsets, head = fit_parts(logits + factor * cohort_logits, features, routes, labels, is_ordered)
+        offsets[GENERAL_EXPERT] += factor * cohort[HEAD_BIAS]
+        return PersonalParts(offsets, head + factor * cohort[HEAD_WEIGHT])
     offsets = personal.fit_offsets(logits, labels, routes, is_ordered)
     # The head's bias replaces it. With both, the prior would be too weak.
     offsets[GENERAL_EXPERT] = 0

@@ -310,7 +310,12 @@ class TransformerTrainer(SamplingTrainer):
                 self._features.list_inexact_texts(texts, load_expert(GENERAL_EXPERT))
             )
             self._personal = personal.fit_parts(
-                logits, features, routes, parsed.labels[rows], is_ordered(shared)
+                logits,
+                features,
+                routes,
+                parsed.labels[rows],
+                is_ordered(shared),
+                self._common_experts.get(COHORT_EXPERT),
             )
 
     def _compute_training_logits(
