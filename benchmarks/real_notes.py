@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -109,6 +110,16 @@ def create_private_spec(dataset: Dataset, arguments: argparse.Namespace) -> Mode
     ).create_spec()
 
 
+def answer_notes(network: SimulatedNetwork, clinic: Clinic) -> Predictions:
+    """The transformer first gets the exact personal fit, which a clinic serves between rounds."""
+    if network.model.spec.name == "transformer":
+        trainer, load_expert = network.trainers[clinic.name], network._create_loader(clinic.name)
+        notes = trainer.prepare_notes(clinic.train_texts, clinic.train_labels.tolist())
+        list(notes.precompute_round(network.round_number, network.shared, load_expert))
+        trainer.personalise_model(network.round_number, network.shared, load_expert)
+    return network.answer_texts(clinic.name, clinic.test_texts)
+
+
 def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedNetwork:
     spec = create_spec(arguments.model, dataset.labels, None, arguments.seed, arguments.options)
     if arguments.privacy_epsilon:
@@ -122,15 +133,11 @@ def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedN
     network = create_network(spec, dataset.clinics, arguments.matching, settings)
     for round_number in range(1, arguments.rounds + 1):
         is_scored = round_number in (*arguments.scored_rounds, arguments.rounds)
-        network.run_round(round_number == arguments.rounds, is_scored or arguments.model != "transformer")
+        network.run_round(round_number == arguments.rounds, arguments.model != "transformer")
         result = {"round": round_number, "cpu_s": round(time.process_time())}
         result["lineages"] = sum(map(len, network.lineages.values()))
         if is_scored:
-            result |= score_notes(
-                dataset.scored_clinics,
-                lambda c: network.answer_texts(c.name, c.test_texts),
-                arguments.threads,
-            )
+            result |= score_notes(dataset.scored_clinics, partial(answer_notes, network), arguments.threads)
         print(json.dumps(result), flush=True)
     return network
 

@@ -83,7 +83,8 @@ def fit_parts(
     if cohort is not None:
         cohort_logits = cohort[HEAD_WEIGHT] @ features.T + cohort[HEAD_BIAS][:, None]
         factor = _fit_cohort_scale(logits, cohort_logits, labels)
-        offsets, head = fit_parts(logits + factor * cohort_logits, features, routes, labels, is_ordered)
+        logits = np.asarray(logits + factor * cohort_logits, np.float32)
+        offsets, head = fit_parts(logits, features, routes, labels, is_ordered)
         offsets[GENERAL_EXPERT] += factor * cohort[HEAD_BIAS]
         return PersonalParts(offsets, head + factor * cohort[HEAD_WEIGHT])
     offsets = personal.fit_offsets(logits, labels, routes, is_ordered)
