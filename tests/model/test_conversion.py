@@ -1,5 +1,6 @@
 """Which weights, notes and answers carry over between a model and its replacement."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -29,6 +30,25 @@ def test_rows_follow_the_names_of_labels_and_of_columns():
         np.testing.assert_array_equal(converted[name][[0, 2]], tensors[name][[2, 0]])
         assert not converted[name][1].any()
     np.testing.assert_array_equal(converted["prototypes"], tensors["prototypes"])
+
+
+@pytest.mark.parametrize("label_count", [24, 64])
+def test_gate_stays_although_it_has_as_many_rows_as_there_are_labels(label_count):
+    labels = list(map(str, range(label_count)))
+    old, new = create_builtin_spec(labels), create_builtin_spec(labels[::-1])
+    generator = np.random.default_rng(0)
+    tensors = {name: generator.random(shape, np.float32) for name, shape in old.shared_shapes.items()}
+    converted = convert_tensors(old, new, tensors, load_model(new).create_initial_weights(SHARED))
+    np.testing.assert_array_equal(converted["linear"], tensors["linear"][::-1])
+    for name in ("word_vectors", "prototypes", "note_counts"):
+        np.testing.assert_array_equal(converted[name], tensors[name])
+
+
+@pytest.mark.parametrize(("labels", "expected"), [("ab", True), ("ba", False), ("ac", False), ("bac", True)])
+def test_custom_model_keeps_no_weights_whose_label_axis_is_unknown(labels, expected):
+    old = msgspec.structs.replace(create_builtin_spec("ab"), name="custom", expert_shapes={"head": (8, 2)})
+    new = msgspec.structs.replace(old, labels=tuple(labels), expert_shapes={"head": (8, len(labels))})
+    assert keeps_weights(old, new) == expected
 
 
 @pytest.mark.parametrize(

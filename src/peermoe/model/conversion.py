@@ -10,10 +10,21 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.builtin.column_statistics import TENSOR_PREFIX as COLUMN_PREFIX
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Vector
+from peermoe.model.registry import PACKAGED_MODELS
 from peermoe.model.transformer.options import MODEL_NAME as TRANSFORMER_MODEL
+from peermoe.model.transformer.options import TERM_WEIGHTS
 
 # With another value, the same weight stands for another feature.
 FEATURE_OPTIONS: Final = ("bigrams", "stems", "numbers", "negation", "encoder_digest", "shared_initial_codes")
+# The shipped models' tensors whose first axis has a row for each label.
+_LABEL_TENSORS: Final = (
+    "linear",
+    "output",
+    "output_weight",
+    "output_bias",
+    "initial_head_weight",
+    "initial_head_bias",
+)
 _MAX_VALUE_LENGTH: Final = 200
 
 
@@ -21,6 +32,9 @@ def keeps_weights(old: ModelSpec, new: ModelSpec) -> bool:
     """Whether tensors of one name mean the same. The transformer contains the built-in model."""
     if (old.name, new.name) == (builtin.MODEL_NAME, TRANSFORMER_MODEL):
         new = msgspec.structs.replace(new, name=old.name, options=msgspec.structs.asdict(builtin.Options()))
+    # Only another label count shows which axes of a custom model's tensors belong to the labels.
+    if new.name not in PACKAGED_MODELS and old.labels != new.labels and len(old.labels) == len(new.labels):
+        return False
     is_same_input = all(old.options.get(name) == new.options.get(name) for name in FEATURE_OPTIONS)
     # The first release's built-in model has another gate.
     is_same_input &= ("word_frequencies" in old.shared_shapes) == ("word_frequencies" in new.shared_shapes)
@@ -45,11 +59,17 @@ def convert_tensors(old: ModelSpec, new: ModelSpec, tensors: Tensors, initial: T
     The first axis is matched by name if it has a row for each label or for each structured column.
     """
     converted = {name: np.array(tensor) for name, tensor in initial.items()}
-    for name in converted.keys() & tensors.keys():
+    names = converted.keys() & tensors.keys()
+    if old.labels != new.labels and new.name == TRANSFORMER_MODEL:
+        # It has its labels on a flattened axis.
+        names.discard(TERM_WEIGHTS)
+    for name in names:
         source, target = tensors[name], converted[name]
-        old_rows: Sequence[object] = old.labels
-        new_rows: Sequence[object] = new.labels
-        if name.startswith(COLUMN_PREFIX) and "word_vectors" in initial:
+        old_rows: Sequence[object] = ()
+        new_rows: Sequence[object] = ()
+        if name in _LABEL_TENSORS or new.name not in PACKAGED_MODELS:
+            old_rows, new_rows = old.labels, new.labels
+        elif name.startswith(COLUMN_PREFIX):
             old_rows, new_rows = old.get_columns()[1:], new.get_columns()[1:]
         if source.shape[1:] != target.shape[1:]:
             continue
@@ -57,8 +77,7 @@ def convert_tensors(old: ModelSpec, new: ModelSpec, tensors: Tensors, initial: T
             for index, row in enumerate(new_rows):
                 if row in old_rows:
                     target[index] = source[old_rows.index(row)]
-        elif source.shape == target.shape and (old.labels == new.labels or name != "terms"):
-            # The transformer's `terms` has its labels on a flattened axis.
+        elif source.shape == target.shape:
             target[...] = source
     return converted
 
