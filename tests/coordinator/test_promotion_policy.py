@@ -96,3 +96,37 @@ async def test_policy_never_undoes_an_operators_promotion(release, index):
     assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
     fleet.driver.send_event(events.PromotionRequested(release, [fleet.names[index]]))
     assert (await fleet.advance_time(TRIAL_S))[index] == release
+
+
+async def refuse_scheduled_release(fleet):
+    """Return its name. Later comparisons pass."""
+    fleet.counts = PairedCounts(20, 0, 0, 0)
+    assert await fleet.advance_time(INTERVAL_S) == ["first", "first"]
+    fleet.counts = PairedCounts()
+    return f"scheduled-{fleet.state.round_number}"
+
+
+async def test_takeover_does_not_promote_a_refused_release_over_an_operators_newer_one():
+    fleet = Fleet()
+    await refuse_scheduled_release(fleet)
+    fleet.close_round()
+    fleet.driver.send_event(events.ReleaseRequested("manual"))
+    fleet.driver.send_event(events.PromotionRequested("manual", ()))
+    fleet.restart_policy()
+    assert await fleet.advance_time(TRIAL_S) == ["manual", "manual"]
+    assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "manual"]
+
+
+@pytest.mark.parametrize("counts", [PairedCounts(20, 0, 0, 0), PairedCounts()])
+async def test_policy_neither_ends_nor_extends_an_operators_trial_of_a_scheduled_release(counts):
+    fleet = Fleet()
+    name = await refuse_scheduled_release(fleet)
+    fleet.driver.send_event(events.PromotionRequested(name, fleet.names[:1]))
+    fleet.counts = counts
+    assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
+
+
+async def test_operators_release_with_the_policys_prefix_is_not_promoted():
+    fleet = Fleet()
+    fleet.driver.send_event(events.ReleaseRequested("scheduled-maintenance"))
+    assert await fleet.advance_time(1) == ["first", "first"]

@@ -1,6 +1,6 @@
 """Creates a release on a schedule, and promotes it if it passes the comparison: first to a few clinics.
 
-Its progress follows from the ledger's releases and promotions, so a standby continues it.
+A trial follows from the ledger's releases and promotions, so a standby continues it.
 """
 
 import asyncio
@@ -16,11 +16,11 @@ from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.models import find_model
+from peermoe.ledger.promotions import POLICY_ACTOR
 from peermoe.ledger.state import LedgerState
 
 logger = logging.getLogger(__name__)
 
-_ACTOR: Final = "promotion policy"
 _PREFIX: Final = "scheduled-"
 # Of its releases, besides the promoted ones. An operator can return to them.
 _KEPT_COUNT: Final = 4
@@ -31,7 +31,8 @@ class PromotionPolicy:
     def __init__(self, service: CoordinatorService, config: PromotionConfig) -> None:
         self._service = service
         self._config = config
-        self._refused_release = ""
+        # Created by this process, and not compared yet. An older one may precede an operator's decision.
+        self._candidate = ""
         # When this process last promoted a release to the first clinics.
         self._trial_started_at = 0.0
 
@@ -49,24 +50,24 @@ class PromotionPolicy:
         index, releases = state.promotions, state.releases.by_name
         names = [name for name in releases if name.startswith(_PREFIX)]
         # The first promotion is an operator's, and so is the end of a promotion for single clinics.
-        if (
-            state.is_paused
-            or not index.default
-            or index.list_releases() - {index.default.release, *names[-1:]}
-        ):
+        if state.is_paused or not index.default:
             return
-        name = names[-1] if names else index.default.release
-        is_trial = name != index.default.release and name in index.list_releases()
+        is_trial = bool(trial_names := index.list_releases() - {index.default.release})
+        if is_trial and not index.is_last_scheduled:
+            return
+        name = min(trial_names) if is_trial else [index.default.release, *names][-1]
         due_at = releases[name].created_at + max(config.interval_s, 2 * config.trial_s * is_trial)
         if is_trial and self._has_trial_ended(state, name, now):
             await self._promote_release(name, (), now)
         elif now >= due_at and state.round_number > releases[name].round and not is_trial:
-            self._send_event(events.ReleaseRequested(f"{_PREFIX}{state.round_number}"), "the schedule")
+            self._candidate = f"{_PREFIX}{state.round_number}"
+            self._send_event(events.ReleaseRequested(self._candidate), "the schedule")
             for old_name in sorted(set(names[:-_KEPT_COUNT]) - index.list_releases()):
                 self._send_event(events.ReleaseDeletionRequested(old_name), "it has expired")
         elif now >= due_at and is_trial:
             self._end_trial(state, f"a first clinic has not adopted {name}")
-        elif name not in (*index.list_releases(), *index.replaced, self._refused_release):
+        elif name == self._candidate:
+            self._candidate = ""
             await self._promote_release(name, config.first_clinics, now)
 
     def _has_trial_ended(self, state: LedgerState, name: str, now: float) -> bool:
@@ -93,7 +94,6 @@ class PromotionPolicy:
             return
         if refusal:
             logger.warning("the policy does not promote %s: %s", name, refusal)
-            self._refused_release = name
             core.send_event(events.ProblemFound("scheduled_release_refused"))
             if not clinics:
                 self._end_trial(view.state, str(refusal))
@@ -109,7 +109,7 @@ class PromotionPolicy:
         self._send_event(events.PromotionRequested(index.default.release, clinics), reason[:500])
 
     def _send_event(self, event: events.OperatorEvent, reason: str) -> None:
-        self._service.get_core().send_event(events.Attributed(event, _ACTOR, reason))
+        self._service.get_core().send_event(events.Attributed(event, POLICY_ACTOR, reason))
 
 
 def _check_inputs(state: LedgerState, name: str) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 import msgspec
 
+POLICY_ACTOR = "promotion policy"
 # No clinic has this name.
 _ALL_CLINICS = ""
 
@@ -28,6 +29,8 @@ class PromotionIndex(msgspec.Struct):
     adoptions: dict[str, Adoption] = {}
     # release -> the clinics for which a later promotion has replaced it; `_ALL_CLINICS` if it was the default
     replaced: dict[str, set[str]] = {}
+    # Whether the promotion policy has made the last promotion.
+    is_last_scheduled: bool = False
 
     def needs_comparison(self, clinic: str, release: str) -> bool:
         """Whether the clinic has an approved release, and `release` was never approved for it."""
@@ -45,8 +48,9 @@ class PromotionIndex(msgspec.Struct):
         is_adopted = adoption is not None and adoption.promotion == promotion
         return promotion if promotion and promotion.version == version and not is_adopted else None
 
-    def add_promotion(self, promotion: Promotion, clinics: Collection[str]) -> None:
+    def add_promotion(self, promotion: Promotion, clinics: Collection[str], actor: object = None) -> None:
         """Without `clinics`, it replaces every earlier promotion."""
+        self.is_last_scheduled = actor == POLICY_ACTOR
         for clinic in clinics or (*self.by_clinic, _ALL_CLINICS):
             if previous := self.get_promotion(clinic):
                 self.replaced.setdefault(previous.release, set()).add(clinic)
