@@ -1,9 +1,14 @@
 """Roots add the remainders that release 0.2 has left, once, and no failure keeps a round from opening."""
 
 import pytest
+from msgspec.structs import replace
 
 from peermoe.blobs.plan import compute_plan_hash
+from peermoe.coordinator.core.events import ReplacementRequested, RequestConversions
 from peermoe.coordinator.core.migration import MigrationTracker
+from peermoe.coordinator.core.replacements import replace_model
+from peermoe.errors import RefusalError
+from peermoe.ledger.models import describe_model
 from peermoe.ledger.records import RoundClosed, RoundOpened
 from peermoe.protocol import control
 from tests.coordinator.test_remainders import create_upgraded_cohort, destroy_blob, report_blobs
@@ -46,6 +51,17 @@ def test_one_version_adds_every_remainder_and_belongs_to_the_next_round(is_compu
     assert cohort.state.find_round_version(0, 1).number == 3
     assert cohort.state.lineages[0].merged_round == 0
     assert start_migration(cohort)[1] == {}
+
+
+@pytest.mark.parametrize("is_computed", [False, True])
+def test_model_is_not_converted_before_the_remainders_are_added(is_computed):
+    cohort, _ = create_upgraded_cohort(2, is_computed)
+    model = describe_model(cohort.state.genesis)
+    event = ReplacementRequested(replace(model, spec=replace(model.spec, labels=model.spec.labels[::-1])))
+    with pytest.raises(RefusalError, match="before the upgrade"):
+        replace_model(cohort.context, event, 0.0)
+    complete_plans(cohort, *start_migration(cohort))
+    assert list(map(type, replace_model(cohort.context, event, 0.0))) == [RequestConversions]
 
 
 def test_remainder_without_a_live_holder_is_added_before_a_later_round():

@@ -170,7 +170,8 @@ def _change_model(
         "\n".join(_format_check(check["ready_count"], check["unready_clinics"], check["absent_clinics"]))
     )
     if check["ready_count"] < _MIN_READY_COUNT:
-        raise RefusalError("clinics_unready", f"fewer than {_MIN_READY_COUNT} nodes can run the new model")
+        remedy = "; absent ones may still be joining after an earlier change" * bool(check["absent_clinics"])
+        raise RefusalError("clinics_unready", f"fewer than {_MIN_READY_COUNT} nodes are ready{remedy}")
     if check["unready_clinics"] and not is_forced:
         raise RefusalError(
             "clinics_unready", "nothing was changed; prepare those clinics, or go on with --force"

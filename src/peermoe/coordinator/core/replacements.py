@@ -34,12 +34,24 @@ def _list_converted_lineages(state: LedgerState, model: ModelDescription) -> lis
     ]
 
 
+def _check_remainders(state: LedgerState, lineages: Sequence[int]) -> None:
+    """A conversion drops remainders. Those of releases before 0.3.0 may hold most of a merge."""
+    for lineage in lineages:
+        table = state.get_blob_table(state.lineages[lineage].expert)
+        if any(map(table.is_released, state.get_head(lineage).remainder_ids)):
+            raise RefusalError(
+                "replacement_blocked",
+                f"lineage {lineage} lacks updates from before the upgrade; `peermoe round open` adds them",
+            )
+
+
 def replace_model(
     context: Context, event: events.ReplacementRequested, wall_time: float
 ) -> list[events.Effect]:
     """Record the replacement unless it has to wait. A release keeps the previous model."""
     state, model = context.state, event.model
     lineages = _list_converted_lineages(state, model)
+    _check_remainders(state, lineages)
     if lineages:
         context.draining_until = context.fleet.now + event.delay_s
     has_pending = any(state.lineages[lineage].pending for lineage in lineages)
