@@ -122,6 +122,27 @@ def test_rollback_retires_contributions_and_earlier_bases(builder):
     assert builder.get_violated_rules() == {"P4 invalid_base"}
 
 
+@pytest.mark.parametrize(
+    ("replacement", "has_save", "expected"),
+    [
+        ({"release": None}, False, set()),
+        ({"release": None}, True, {"P1 contribution_lost"}),
+        ({"release": "first"}, False, {"P4 rollback_digest"}),
+        (None, False, {"P4 rollback_digest"}),
+    ],
+)
+def test_only_a_replacement_without_unmerged_contributions_converts_weights(
+    builder, replacement, has_save, expected
+):
+    retired = [builder.append_save()["contribution_id"]] if has_save else []
+    if replacement:
+        builder.append_record("model_replaced", **replacement)
+    fields = {"version": 2, "parent_version": 1, "restored_version": 1, "retired_contributions": retired}
+    fields |= {"replaces_model": True, "release": None, "holders": ["x", "y"]}
+    builder.append_record("version_rolled_back", expert=0, lineage=0, digest="converted", **fields)
+    assert builder.get_violated_rules() == expected
+
+
 def test_unmerged_contribution_counts_only_up_to_the_cutoff(builder):
     sequence = builder.append_save()["sequence"]
     assert builder.get_violated_rules(sequence - 1) == set()

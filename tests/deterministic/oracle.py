@@ -9,7 +9,7 @@ from collections import Counter
 import numpy as np
 
 from peermoe.blobs.codec import get_encoding
-from peermoe.blobs.package import PackageCodec
+from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import Pin, compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.ledger import records
@@ -304,8 +304,10 @@ class Oracle:
         parent_version, parent_digest, parent_remainder = self.get_head(record.lineage)
         assert record.parent_version == parent_version, f"P4: {record} does not extend {parent_version}"
         assert all(number < record.version for expert, number in self._digests if expert == record.expert)
-        is_seeded = self._genesis.model.seeded and record.digest == self._digests[record.expert, 0]
-        if record.holders or not is_seeded:
+        is_seeded = (
+            self._genesis.model.seeded and record.digest == self._genesis.initial_digests[record.expert]
+        )
+        if record.holders or not (is_seeded and isinstance(record, records.VersionRolledBack)):
             assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
         # A version without contributions inherits its source's remainder, whatever its record says.
         remainder_digest = parent_remainder
@@ -366,7 +368,9 @@ class Oracle:
             values = coefficient * saved.masking.unit * self.privacy.contributions[saved.digest].values
             self._codec.get_layout(saved.expert).add_change(values, saved.masking.generation, error)
         peak = np.abs(error).max()
-        tolerance = _FOLD_TOLERANCE if self._genesis.model.fold_interval else _WEIGHT_TOLERANCE
+        generation = read_generation(self._blobs[record.package_digest or record.digest]) - record.folds
+        is_late = any(saved.masking.generation != generation for saved, _ in masked_terms)
+        tolerance = _FOLD_TOLERANCE if record.folds or is_late else _WEIGHT_TOLERANCE
         assert peak < tolerance, f"P4: {record} is {peak} from its parent plus its contributions"
         self.counts["added_remainders"] += len(record.added_remainder_ids)
         self.counts["merged_contributions"] += len(record.contributions)

@@ -85,6 +85,7 @@ class LedgerModel:
         # By (expert, remainder id): the sequence of the merge that could not add it.
         self.deferred_remainders: dict[tuple[int, str], int] = {}
         self._round = 0
+        self._is_converting = False
         self._protocol_version = MIGRATION_PROTOCOL
         self._sized_remainders: set[str] = set()
         self._assignments: dict[tuple[str, int], int] = {}  # the lineage by clinic and expert, once moved
@@ -123,6 +124,8 @@ class LedgerModel:
         self.records.append(record)
         if len(self.records) > 1 and record["sequence"] != previous_sequence + 1:
             self._reject_record("ledger sequence_gap", f"follows record {previous_sequence}")
+        if record["type"] != "version_rolled_back":
+            self._is_converting = record["type"] == "model_replaced" and not record["release"]
         match record["type"]:
             case "network_created":
                 self._create_network(record)
@@ -324,9 +327,11 @@ class LedgerModel:
 
     def _roll_back_version(self, record: Record) -> None:
         version = self._append_version(record)
-        if record.get("replaces_model") and not record["release"]:
+        if record.get("replaces_model") and self._is_converting:
             # Converted weights start a new ancestry.
             version.parent = None
+            if any(item.record["lineage"] == version.lineage for item in self.unmerged.values()):
+                self._reject_record("P1 contribution_lost", "converts a lineage with unmerged contributions")
             return
         version.restored = self.versions[version.expert].get(record["restored_version"])
         if version.restored is None or version.restored.digest != version.digest:
