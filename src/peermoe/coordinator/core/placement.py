@@ -8,11 +8,12 @@ roots, so they have its contributions, the parent and its remainder. See journal
 import heapq
 import math
 import zlib
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from hashlib import blake2s
-from itertools import chain, takewhile
+from itertools import chain
 from operator import attrgetter
 
 from peermoe.blobs.mask_sums import get_masked_shape
@@ -33,6 +34,7 @@ _MAX_GROUP_TRANSFER_S = 0.2
 _CANDIDATE_COUNT = 4
 # A new holder costs its group new connections and a remainder, so only a much lower cost justifies one.
 _REPLACEMENT_COST_RATIO = 1.5
+_MAX_COMPARED_COUNT = 128
 _SLOW_COST_RATIO, _EXCESS_TRAINING_RATIO = 20, 2
 # Loads are multiples of this, which float additions represent exactly. A substitute has one unit, so that
 # the groups choose different ones.
@@ -375,7 +377,12 @@ class Placement:
         # The ranking is for a typical group, and a larger one may need a faster peer than its first entries.
         slowest_mbps = min((members[name].bandwidth_mbps for name in holders), default=math.inf)
         if size_share > 1 and slowest_mbps < self._best_mbps:
-            faster = takewhile(lambda name: members[name].bandwidth_mbps > slowest_mbps, peers_by_bandwidth)
+            count = bisect_left(
+                peers_by_bandwidth, -slowest_mbps, key=lambda name: -members[name].bandwidth_mbps
+            )
+            # In a large fleet, each group and round compares another sample of them.
+            stride = count // _MAX_COMPARED_COUNT + 1
+            faster = peers_by_bandwidth[(group.index + self._state.round_number) % stride : count : stride]
             alternatives += [name for name in faster if name not in holders]
         costs_s = {name: self._estimate_cost_s(name, size_share, self.loads[name]) for name in holders}
         for name in alternatives:
