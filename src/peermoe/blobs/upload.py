@@ -18,6 +18,9 @@ from peermoe.transport.endpoint import Peer
 
 logger = logging.getLogger(__name__)
 
+# Sending this much again takes about as long on a 10 Mbps uplink as the round trip of a pull.
+_MAX_REPEATED_PUSH_BYTES = 64 << 10
+
 
 async def place_blobs(
     exchange: BlobExchange,
@@ -87,7 +90,8 @@ async def request_store(
             if pin.clinic and not transfer.access_key:
                 transfer.access_key = compute_access_key(transfer.data)
             # The target of a retry or a repair may have part or all of the blob, so it pulls what it lacks.
-            if not (offer.served_bytes or transfer.error) and offer.priority < Priority.REPAIR:
+            is_resumable = offer.served_bytes and transfer.size > _MAX_REPEATED_PUSH_BYTES
+            if not (is_resumable or transfer.error) and offer.priority < Priority.REPAIR:
                 pushes.append((offer, push_id := connection.allocate_push_id()))
             blobs.append(OfferedBlob(pin, transfer.size, push_id, transfer.access_key, seeds or {}))
         priority = min(offer.priority for offer in offers.values())
