@@ -222,11 +222,13 @@ async def measure_recovery(
     await wait_for_status(client, node, lambda _: True)
     recovered_s = time.monotonic() - killed_at
     await wait_for_status(client, node, lambda status: status.live_clinic_count == len(setup.links))
-    return {
+    times_s = {
         "ledger_recovered_s": round(recovered_s, 2),
         "all_reconnected_s": round(time.monotonic() - killed_at, 2),
-        "interrupted_round": describe_round(await wait_for_round(client, node, round_number), setup, []),
     }
+    print(times_s, file=sys.stderr)
+    result = await wait_for_round(client, node, round_number)
+    return times_s | {"interrupted_round": describe_round(result, setup, [])}
 
 
 async def measure_coordinator(

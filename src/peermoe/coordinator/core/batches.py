@@ -42,12 +42,12 @@ def list_openable_contributions(
     }
     openers = {name for names in holder_lists for name in names[:SHARE_COUNT]}
 
+    is_source = cache(lambda name: name in fleet.inbound_names and is_usable(name))
+
     @cache
     def find_sources(*reports: tuple[str, int]) -> tuple[tuple[Peer, ...], tuple[int, ...]] | None:
         """Return the usable keepers and their seeds, if those can unmask. A whole group has the same."""
-        keepers = list_keepers(
-            dict(sorted(reports)), lambda name: name in fleet.inbound_names and is_usable(name)
-        )
+        keepers = list_keepers(dict(reports), is_source)
         seed_sets = tuple(keepers.values())
         return (tuple(fleet.list_peers(keepers)), seed_sets) if can_unmask(seed_sets) else None
 
@@ -62,7 +62,7 @@ def list_openable_contributions(
         # A listed author costs a message. An unlisted one that opens the batch needs two responders.
         if author not in openers:
             holders.pop(author, None)
-        if sources := find_sources(*holders.items()) or find_sources(*reports.items()):
+        if sources := find_sources(*sorted(holders.items())) or find_sources(*sorted(reports.items())):
             groups[pending.batch, masking.generation].append(HeldContribution(pending, reports, *sources))
 
     def is_complete(sequence: int, group: list[HeldContribution]) -> bool:

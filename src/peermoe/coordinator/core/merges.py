@@ -122,18 +122,17 @@ class MergeTracker:
         plan_count: int = 1,
     ) -> None:
         """`saved_share` is the share of the expected examples that is saved. It scales every coefficient."""
-        context, send_plan = (
-            self._context,
-            partial(self._send_plan, lineage, saved_share, excluded, plan_count),
-        )
-        upload_times_s = []
+        self._send_plan(lineage, saved_share, excluded, plan_count, True)
+
+    def _await_author_copies(self, lineage: int, send_plan: Callable[[], None]) -> bool:
+        """Return False if no author is asked for a copy."""
+        context, upload_times_s = self._context, []
         for pin in filter(self._request_author_copy, self._list_author_only_pins(lineage)):
             megabits = context.holdings.get_reports(pin).size / BYTES_PER_MEGABIT
             upload_times_s.append(megabits / context.fleet.members[pin.clinic].uplink_mbps)
         if upload_times_s:
             self._retries[lineage] = context.fleet.now + STALL_S + max(upload_times_s), send_plan
-        else:
-            send_plan()
+        return bool(upload_times_s)
 
     def _list_author_only_pins(self, lineage: int) -> list[Pin]:
         """Return the saved contributions that no merge can read until their live author sends them again."""
@@ -158,9 +157,23 @@ class MergeTracker:
             context.outbox.send_message(pin.clinic, Replicate([pin], candidates, 2))
         return bool(candidates)
 
-    def _send_plan(self, lineage: int, saved_share: float, excluded: frozenset[str], plan_count: int) -> None:
+    def _send_plan(
+        self,
+        lineage: int,
+        saved_share: float,
+        excluded: frozenset[str],
+        plan_count: int,
+        awaits_authors: bool,
+    ) -> None:
         context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = self._list_mergeable_contributions(lineage, excluded, context.fleet.is_reachable)
+        send_plan = partial(self._send_plan, lineage, saved_share, excluded, plan_count, False)
+        if (
+            awaits_authors
+            and len(mergeable) < len(chain.pending)
+            and self._await_author_copies(lineage, send_plan)
+        ):
+            return
         parent = self._find_parent(chain.expert, head)
         roots = context.placement.complete_roots(
             context.placement.list_first_holders(lineage), self._registry.list_full_roots()
