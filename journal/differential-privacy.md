@@ -26,3 +26,23 @@ The price is that a private network is no mixture of experts, and that its updat
 - **A repeated `Health` message.** Even with constant fields, it showed when an export changed.
 - **A member's own noise,** which it can subtract. The smallest sum less one clinic has the whole noise.
 - **`accept-loss`,** after which round numbers can repeat. It spends the whole budget.
+
+## The optimiser
+
+A NumPy prototype on NEISS, scored on notes split from the training files, without personal parts. Epsilon is 8 unless stated, and each cell is one run of 40 rounds.
+
+| Step | 28,000 notes | 327,000 notes |
+|---|---|---|
+| Gradient descent with momentum | 53.8 | 55.9 |
+| The same with 120 rounds and the same budget | | 58.2 |
+| The same with centred features and inverse-frequency weights, whose statistics were not noised | | 58.4 |
+| **Each input's step divided by its gradient's root mean square plus five deviations of the noise** | 54.0 | 58.2 |
+
+The wrong guess was that noise limits the accuracy. With 327,000 notes the 40 steps did, and scaling them costs no budget. With about 20,000 notes, removing the noise gained 0.5 points,
+the terms alone lost 1.5, and the features alone 3.4. In the simulator, on the next year's test notes, the scaling raised 54.8 to 56.1 with all notes, and 53.5 to 53.6 with a tenth.
+The frozen encoder probably explains the rest of the distance to the fine-tuned model; that was not measured.
+
+## On a cluster
+
+12 NEISS hospitals with MiniLM, 5% paused, a standby and a budget of 10 rounds (26674cea). The coordinator was killed in round 4, which lost its sum and stayed spent. The other nine merged, in 8 to 12 s each
+on eight shared cores. OpenDP needs 18 µs for a sample, or 2.6 s for an update with 17 labels, which is most of a round.
