@@ -26,7 +26,7 @@ _MERGE_SCALE: Final = 2
 _MOMENTUM: Final = 0.8
 # A routed expert's share of the learning rate, and the share of its change that each contribution removes.
 # What several clinics' gradients do not keep confirming therefore returns to zero.
-_ROUTED_RATE_SHARE: Final = 0.25
+_ROUTED_RATE_SHARE: Final = 0.15
 _ROUTED_DECAY: Final = np.float32(0.1)
 
 

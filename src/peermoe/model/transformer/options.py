@@ -32,7 +32,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     general_rank: Rank = 16
     routed_rank: Rank = 2
     routed_experts_per_round: Annotated[int, msgspec.Meta(ge=0, lt=builtin.EXPERT_COUNT)] = 4
-    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 2e-4
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 3.2e-4
     max_training_note_count: builtin.Count = 64
     min_note_count: builtin.Count = 5
     personalise: bool = True
