@@ -23,10 +23,10 @@ from tests.support.commands import wait_until
 
 HOSPITAL_LINK, RURAL_LINK = Link(1000, 1000, True), Link(10, 25, False)
 PYTORCH_FILE = Path(__file__).with_name("full_rank_model.py")
+# With masks, a few PyTorch clinics would train no expert, because they rarely have notes for the same one.
 MODEL_ARGUMENTS = {
     "neural": ["--model", "neural", "--expert-size", "20MB"],
-    "full-rank": ["--model", f"{PYTORCH_FILE}:create_model"],
-    # A few clinics rarely select the same expert, which masks require.
+    "full-rank": ["--model", f"{PYTORCH_FILE}:create_model", "--no-masking"],
     "sparse": ["--model", f"{PYTORCH_FILE}:create_sparse_model", "--no-masking"],
 }
 TIMEOUT_S = 900
