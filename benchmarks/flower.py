@@ -32,9 +32,11 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("data", type=Path, help="one subdirectory per clinic, with train.csv and test.csv")
     parser.add_argument("--accuracy", type=float, default=55, help="in percent")
     parser.add_argument("--rounds", type=int, default=40, help="at most")
-    parser.add_argument("--local-notes", type=int, default=512, help="of a Flower client in a round, at most")
-    parser.add_argument("--rate", type=float, default=2e-4, help="of a Flower client's Adam")
-    parser.add_argument("--momentum", type=float, default=0.8, help="of Flower's server")
+    parser.add_argument(
+        "--local-notes", type=int, default=1024, help="of a Flower client in a round, at most"
+    )
+    parser.add_argument("--rate", type=float, default=3e-4, help="of a Flower client's Adam")
+    parser.add_argument("--momentum", type=float, default=0.6, help="of Flower's server")
     return parser
 
 

@@ -88,7 +88,9 @@ def measure_site(directory: Path, options: argparse.Namespace) -> bool:
             )
         peak_mb = measure_peak_mb(pid)
     print(f"median CPU between rounds: {statistics.median(gap_cpu_times_s):.1f} s")
-    print(f"ready after {clinic_ready_s:.0f} s (target: at most {_MAX_READY_S}); the launcher {ready_s:.0f} s")
+    print(
+        f"ready after {clinic_ready_s:.0f} s (target: at most {_MAX_READY_S}); the launcher {ready_s:.0f} s"
+    )
     print(f"peak resident memory {peak_mb:.0f} MB (target: at most {_MAX_RESIDENT_MB})")
     print(f"missed {missed_count} of {options.rounds} rounds (target: 0)")
     return clinic_ready_s <= _MAX_READY_S and peak_mb <= _MAX_RESIDENT_MB and not missed_count
