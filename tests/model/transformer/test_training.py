@@ -342,7 +342,7 @@ def test_fit_after_a_merge_encodes_few_notes_and_is_exact_after_the_precomputati
     (expected, _), (trainer, count) = (
         fit_distinct_notes(network, *g) for g in ([general], [previous, general])
     )
-    assert (count, trainer.has_provisional_fit, expected.has_provisional_fit) == (24, True, False)
+    assert (count, trainer.has_provisional_fit, expected.has_provisional_fit) == (16, True, False)
     tolerance = 0.05 * float(np.abs(read_personal_head(expected)).max())
     assert read_personal_head(trainer) == pytest.approx(read_personal_head(expected), abs=tolerance)
     load_expert = (network.export_experts() | {0: general}).get
@@ -374,3 +374,9 @@ def test_personal_fit_reverses_the_head_of_a_cohort_with_the_opposite_practice()
     labels, routes = logits.argmin(axis=0), np.zeros(len(features), np.intp)
     parts = personal.fit_parts(logits[:, :60], features[:60], routes[:60], labels[:60], False, cohort)
     assert np.mean(parts.correct_logits(logits, features, routes).argmax(axis=0)[60:] == labels[60:]) > 0.9
+
+
+@pytest.mark.parametrize(("repeat_count", "expected_count"), [(1, 64), (24, 16), (400, 5)])
+def test_general_expert_trains_on_fewer_notes_if_they_are_long(network, repeat_count, expected_count):
+    trainer = create_trainer(network, [("wheezing since this noon " * repeat_count, 0)] * 600)
+    assert trainer.select_experts(9, network.shared)[0] == expected_count

@@ -15,7 +15,7 @@ from peermoe.model.transformer.activations import ActivationCache
 from peermoe.model.transformer.weights import Expert, WeightComposer
 
 _MAX_ENTRY_COUNT: Final = 2048
-_PROBE_NOTE_COUNT: Final = 24
+_PROBE_NOTE_COUNT: Final = 16
 # Of the estimates' root-mean-square error, relative to the features' standard deviation.
 _MAX_RELATIVE_ERROR: Final = 0.7
 

@@ -60,7 +60,7 @@ _MAX_SCORED_NOTE_COUNT: Final = 100
 # For the term model, the signatures and the shared update, none of which runs the encoder.
 _MAX_TERM_NOTE_COUNT: Final = 1024
 # The encoder's time grows with the length of the notes, so it gets fewer of those above this mean.
-_MAX_MEAN_CHARACTER_COUNT: Final = 300
+_MAX_MEAN_CHARACTER_COUNT: Final = 150
 # The weight, in merges, of a clinic whose labels look unrelated to its notes.
 _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 # A clinic's bias recurs in each topic's signature, and would outweigh the practices. Without any of it, the
@@ -81,10 +81,11 @@ class TrainingNotes(NamedTuple):
     def select_texts(self, rows: Indices) -> list[str]:
         return [self.texts[row] for row in rows.tolist()]
 
-    def limit_rows(self, rows: Indices, max_count: int, min_count: int) -> Indices:
+    def limit_rows(self, rows: Indices, max_count: int, min_count: int, length_factor: int = 1) -> Indices:
         """Return the first `max_count` of `rows`, or as few as `min_count` if they are long notes."""
         lengths = np.cumsum([len(self.texts[row]) for row in rows[:max_count]])
-        return rows[: max(np.count_nonzero(lengths <= max_count * _MAX_MEAN_CHARACTER_COUNT), min_count)]
+        max_length = max_count * length_factor * _MAX_MEAN_CHARACTER_COUNT
+        return rows[: max(np.count_nonzero(lengths <= max_length), min_count)]
 
 
 @dataclass(frozen=True)
@@ -199,7 +200,7 @@ class TransformerTrainer(SamplingTrainer):
             rows = self._create_generator("order").permutation(parsed.count)
             rows = rows[is_trained[rows]]
             count = max(len(rows) // _ROUNDS_PER_PASS, _MIN_GENERAL_NOTE_COUNT)
-            count = len(notes.limit_rows(rows, min(count, self._options.max_training_note_count), min_count))
+            count = len(notes.limit_rows(rows[:count], self._options.max_training_note_count, min_count))
             return np.roll(rows, -round_number * count)[: count * (len(rows) >= min_count)]
         rows = np.flatnonzero(is_trained)
         rows = self._create_generator(round_number, "rows", expert).permutation(rows)
@@ -219,7 +220,8 @@ class TransformerTrainer(SamplingTrainer):
         """Return the latest notes, unless the export is sorted by label."""
         rows = np.arange(notes.parsed.count)[::-1]
         rows = rows if notes.parsed.is_chronological else self._create_generator("personal").permutation(rows)
-        return notes.limit_rows(rows, _MAX_PERSONAL_NOTE_COUNT, self._options.min_note_count)
+        # Most of them are encoded between rounds, so they may be longer.
+        return notes.limit_rows(rows, _MAX_PERSONAL_NOTE_COUNT, self._options.min_note_count, length_factor=2)
 
     # Training
 
