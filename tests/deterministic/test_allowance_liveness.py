@@ -19,7 +19,7 @@ from tests.ledger.builders import create_digest
 # An update of 160 kB, like the built-in model's.
 SHARED_LENGTH = 40_000
 # The post-quantum key shares of OpenSSL 3.5 lengthen it.
-RESTART_TIMEOUT_S = 60 * DIAL_BYTES / 4730
+RESTART_TIMEOUT_S = 60 * DIAL_BYTES / 4840
 # The coordinator pays for the rest of a restarted clinic's handshake.
 CLINIC_RESTART_TIMEOUT_S = 15 * CLIENT_HELLO_BYTES / 900
 # Without any tokens or grants, each clinic first earns a whole reconnection, beside its probes.

@@ -13,8 +13,9 @@ SYN_BYTES: Final = 120
 CLIENT_HELLO_BYTES: Final = 900 + _KEY_SHARE_BYTES
 HANDSHAKE_BYTES: Final = 3400 + 2 * _KEY_SHARE_BYTES
 # A dialer passes the first to the coordinator, whose next two calls to a witness then earn an epoch's grant.
-# It keeps the second for its own first frames. Requests for these tokens would cost half as much again.
-ADVANCE_BYTES, _FIRST_FRAME_BYTES = 930, 400
+# That includes the coordinator's two requests for tokens, which may precede it in writes of their own.
+# The dialer keeps the second for its first frames. Requests for these tokens would cost half as much again.
+ADVANCE_BYTES, _FIRST_FRAME_BYTES = 1040, 400
 DIAL_BYTES: Final = HANDSHAKE_BYTES + ADVANCE_BYTES + _FIRST_FRAME_BYTES
 # Of a witness's host: two connections, a recovery and a session.
 RECONNECTION_BYTES: Final = 2 * HANDSHAKE_BYTES + 10_000
