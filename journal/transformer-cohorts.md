@@ -49,3 +49,23 @@ which together with the cohort expert raised the loss by 0.01 without a conflict
 Rounds 5 and 6 took 44 s in three runs before the integer coordinates and the shared batches (854e0eb). Later rounds now take 16 to 19 s. With only the general expert they took 12 s before, and 12.8 s with masks and twice the personal notes.
 
 The dispositions scored an AUROC of 84.9 as a [blend](transformer-blend.md), against 85.5 for the general expert alone in an earlier simulation. **Next:** run two labels without the built-in model.
+
+## Cached features, and a factor on the cohort's head
+
+[Cached features](transformer-speed.md) let the cohort expert train on 512 notes instead of 64. These figures are from one simulation without routed experts, on the validation notes.
+
+| Under the swap | Accuracy |
+|---|---|
+| One model with personal heads | 55.4 |
+| The matcher's cohorts | 56.5 |
+| **With a personal factor on the cohort's head** | 56.6 |
+| The true cohorts, refitted on the stored features | 57.2 |
+
+The matcher split in round 6, and left 7 of 75 hospitals in the wrong cohort. Six of those learn a factor of -0.5 to -1.6, and most others a positive one. Without a conflict, the factor gained 0.2.
+Other shares of the bias, Pearson residuals and the whole model's logits left 6 to 10 misplaced, or hid the groups. **Next:** move a clinic whose factor is negative.
+
+Without a conflict, none of these gained more than 0.15: RBF or TF-IDF kernels in the personal fit, 1,024 personal notes, other shares of the two models, and a pooled model of character n-grams.
+Abstentions cost 0.3, and are nearly all on misspelt words and on emergency terms that injury notes rarely train.
+
+**The dispositions.** The built-in model's share had settled at 0.54, with a validation AUROC of 85.9; at 0.15 it was 86.6. Its 560 validation notes left the prior to decide, and the evidence
+favoured that model for the hospitals' biases, which its cohorts had learned. Both models are now scored with each clinic's bias, and the prior favours the encoder from about 20,000 notes.
