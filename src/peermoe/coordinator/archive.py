@@ -39,7 +39,7 @@ _SCHEMA = (
 )
 WRITE_PERIOD_S = 0.5
 _FLUSH_TIMEOUT_S = 5.0
-_CACHED_BATCH_COUNT, _CACHED_WRITE_COUNT = 32, 10
+_CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
 
 
@@ -76,10 +76,8 @@ class Archive:
         self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
         # By batch index and lookup key. After an outage, the whole fleet repeats its declarations at once.
         self._unwritten_saves: dict[int, dict[str, list[tuple[int, Record]]]] = {}
-        # The entries of the last attempts to write.
-        self._last_written: deque[list[tuple[Batch, NumberedRecords, bool]]] = deque(
-            maxlen=_CACHED_WRITE_COUNT
-        )
+        # The entries of the last write, until the next attempt.
+        self._last_written: list[tuple[Batch, NumberedRecords, bool]] = []
         # Set from the detection of damage until the database is replaced.
         self._corruption: Exception | None = None
         # A lookup on the event loop cannot write, so the worker repeats it to repair the damage.
@@ -184,7 +182,7 @@ class Archive:
     def _list_recent_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
         """A reader that follows the ledger's end then causes no write, read or decoding."""
         page: list[tuple[int, Record]] = []
-        for batch, records, _ in chain(*self._last_written, self._unwritten):
+        for batch, records, _ in chain(self._last_written, self._unwritten):
             if records and batch.last_sequence > after_sequence:
                 offset = after_sequence + len(page) + 1 - records[0][0]
                 if offset < 0 or max_bytes <= 0:
@@ -308,7 +306,7 @@ class Archive:
                 await self._add_rows(lambda: self._store_batches(entries))
                 del self._unwritten[: len(entries)]
                 self._unwritten_saves.clear()
-            self._last_written.append(entries)
+            self._last_written = entries
 
     async def _repair_database(self) -> None:
         """Turn detected damage into missing history."""
