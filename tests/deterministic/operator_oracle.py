@@ -65,10 +65,20 @@ class OperatorOracle(Oracle):
             expected = earlier[-1] if earlier else self._digests[record.expert, 0]
             assert record.digest == expected, f"{record} does not restore round {round_number}"
 
+    def _check_paused_record(self, record, previous):
+        """An empty version that moves no clinic only renumbers a head, and changes nobody's weights."""
+        if isinstance(record, records.VersionCommitted):
+            is_empty = record.digest == self._digests[record.expert, record.parent_version]
+            assert is_empty and not record.contributions, f"{record} during a pause"
+        is_move = isinstance(record, records.ClinicsMoved) and isinstance(previous, records.VersionCommitted)
+        assert not is_move, f"{record} during a pause"
+
     def _apply_record(self, record):
         self.on_record(record)
         super()._apply_record(record)
         sequence = len(self.records)
+        if self._is_paused and self.round == self.facts[-1].round:
+            self._check_paused_record(record, self.records[sequence - 1])
         match record:
             case records.TrainingPaused() | records.TrainingResumed():
                 self._is_paused = isinstance(record, records.TrainingPaused)
@@ -80,10 +90,6 @@ class OperatorOracle(Oracle):
                 self._min_checkpoint_count = min(kept_count, self._count_checkpoints())
             case records.VersionCommitted() | records.VersionRolledBack():
                 self._version_sequences[record.expert, record.version] = sequence
-                is_idle = self._is_paused and self.round == self.facts[-1].round
-                assert isinstance(record, records.VersionRolledBack) or not is_idle, (
-                    f"{record} during a pause"
-                )
             case records.ReleaseCreated():
                 self._releases[record.name] = {
                     (name, expert): self.get_head(self.assignments.get((name, expert), expert))[1]
