@@ -55,7 +55,7 @@ One core of a shared AMD EPYC machine, single runs.
 The built-in model with 6 clinics scored 46.5% in round 6, against 47.4% with the previous encoding, in one run of each. Its peers sent 4.0 MB a round instead of 2.3, because
 a small tensor had 16 bits up and 8 down instead of 4. It now has 16 both ways.
 
-[performance.md](../docs/performance.md#a-long-lineage) has the cost of a merge after 20 and after 1,000.
+[performance.md](../docs/performance.md#a-long-life) has the cost of a round after 20 and after 1,000.
 
 ## What stays of the old encoding
 

@@ -29,10 +29,15 @@ which this model reached after about 25 merges.
 | Entropy coding | Not built: Gaussian blocks have 7.8 bits of entropy in 8 (calculated). |
 | The same rule for the first flattening | It doubled that merge's error, so the initial weights keep 16 bits for five merges. |
 
-**What stands in the way.** The bound needs 5.6 + log2(r) bits for weights that are r times the changes of five merges, so a pretrained model that is tuned gently stays at 16. **Next:** let a clinic that has the
+**What stands in the way.** The clinic downloads at the link's rate (164 MB in 56 s), but only after 21 to 27 s in which it builds its module four times. The bound needs 5.6 + log2(r) bits for weights that are r times the changes of five merges, so a pretrained model that is tuned gently stays at 16. **Next:** let a clinic that has the
 checkpoint download only the change.
 
 A merge of such an expert takes a root 45 CPU-ms without folds. With a fold in each, it takes 30 to 76, and 120 to 210 in every fifth, which flattens. That is inside the round; the shipped models never fold.
+
+## Learning
+
+On BANKING77 with seed 0, an eighth of the coordinates scored 69.9, 76.1 and 79.2 in rounds 20, 40 and 60 with Adam, against 73.7, 79.5 and 83.0 for `float32`. With SGD it scored 76.6, 80.0 and 81.0 against 78.5, 81.2 and 82.0.
+The gap is thus mostly a delay. A basis that all authors share before they train keeps an eighth of a delta's energy; error feedback [was no better](model-coordinates.md#custom-models). No further method was tried.
 
 ## Bugs
 
