@@ -1,5 +1,7 @@
 """Which weights, notes and answers carry over between a model and its replacement."""
 
+from contextlib import nullcontext
+
 import msgspec
 import numpy as np
 import pytest
@@ -10,7 +12,7 @@ from peermoe.columns.declaration import parse_declaration
 from peermoe.columns.record import Cell
 from peermoe.data.notes import Notes
 from peermoe.errors import InputError
-from peermoe.model.conversion import convert_tensors, keeps_encoding, keeps_weights
+from peermoe.model.conversion import check_units, convert_tensors, keeps_encoding, keeps_weights
 from peermoe.model.prediction import ABSTAINED, Predictions
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import create_spec, load_model, set_training_options
@@ -74,6 +76,23 @@ def test_only_weights_with_the_same_meaning_are_kept(new, expected):
 def test_only_valid_training_settings_can_be_set(values):
     with pytest.raises(InputError, match=next(iter(values))):
         set_training_options(create_builtin_spec("ab"), values)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "is_refused"),
+    [
+        ("glucose:number:mg/dL", "glucose:number:mmol/L", True),
+        ("lactate:number:mg/dL", "lactate:number", True),
+        ("age:number", "age:number:months", True),
+        ("glucose:number:mg/dL", "glucose:number:MG/DL", False),
+        ("glucose:number:mg/dL", "glucose:category", False),
+        ("distance:number", "distance:number:km", False),
+    ],
+)
+def test_numbers_keep_their_unit(old, new, is_refused):
+    specs = [create_spec("builtin", "ab", columns=["text", parse_declaration(text)]) for text in (old, new)]
+    with pytest.raises(InputError, match="in that unit") if is_refused else nullcontext():
+        check_units(*specs)
 
 
 def test_earlier_model_reads_only_its_own_labels_and_columns():

@@ -15,11 +15,11 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
-from peermoe.ledger.models import compute_model_id, describe_model, set_model
+from peermoe.ledger.models import compute_model_id, describe_model, find_model, set_model
 from peermoe.ledger.records import ModelDescription, ReleaseCreated
 from peermoe.ledger.state import LedgerState
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
-from peermoe.model.conversion import check_replaceable
+from peermoe.model.conversion import check_replaceable, check_units
 from peermoe.protocol.byte_limits import check_model_size
 from peermoe.protocol.control import CheckModel
 
@@ -105,6 +105,10 @@ class ReplacementApi:
         old, spec = view.state.genesis.model, model.spec
         try:
             check_replaceable(old, spec)
+            check_units(old, spec)
+            for model_id in {release.model_id for release in view.state.releases.by_name.values()}:
+                if released := find_model(view.state.genesis, model_id):
+                    check_units(released.spec, spec)
             if spec.expert_count != old.expert_count or bool(spec.frozen_shapes) != bool(old.frozen_shapes):
                 raise InputError(
                     f"the model has {spec.expert_count} experts and {len(spec.frozen_shapes or ())} frozen "

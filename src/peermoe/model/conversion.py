@@ -113,6 +113,20 @@ def _format_value(value: object) -> str:
     return text if len(text) <= _MAX_VALUE_LENGTH else f"{text[:_MAX_VALUE_LENGTH]}..."
 
 
+def check_units(old: ModelSpec, new: ModelSpec) -> None:
+    """A clinic serves both models from the same exports and requests, whose numbers do not show a unit."""
+    columns = {column.name: column for column in old.get_columns() if not column.is_migrated}
+    for column in new.get_columns():
+        previous = columns.get(column.name, column)
+        has_unit = previous.unit or previous.quantity
+        if has_unit and column.type == "number" and column.unit != previous.unit:
+            raise InputError(
+                f"--column is {column.format_declaration()!r}, but the current model or a release has "
+                f"{previous.format_declaration()!r}, and clinics send their numbers in that unit; "
+                "repeat that declaration. A clinic declares another unit in `columns` under [notes]"
+            )
+
+
 def check_replaceable(*specs: ModelSpec) -> None:
     if any(spec.privacy for spec in specs):
         raise InputError(
