@@ -31,3 +31,19 @@ had the same p99. `benchmarks.control_plane` had shown only 3.5 s. It had neithe
 the matcher had made 190 lineages of the 64. A commit's acknowledgements waited up to 2 s behind clinics' frames. The harness's status polls and the dashboard's saves took 3.5% each.
 
 The `transformer` run was stopped after its first round, because it would have measured the same queue.
+
+## After the first changes: 95f0b68f
+
+These machines were Zen 5, about 1.8 times as fast as the first ones, so the two runs are no controlled comparison.
+
+| Phase | `neural`, rounds 3 to 10: 50%, 90%, last | Computing, sending, waiting | `transformer`, rounds 3 to 8 | Computing, sending, waiting |
+|---|---|---|---|---|
+| trained | 0.51, 0.78, 1.45 | 0.21, 0.11, 0.26 | 1.13, 2.17, 4.54 | 0.98, 0.08, 0.22 |
+| saved | 1.12, 1.63, 2.17 | 0.07, 0.05, 0.51 | 2.08, 2.75, 4.82 | 0.06, 0.18, 0.61 |
+| sealed | 1.89, 2.06, 2.18 | 0.07, 0.03, 0.69 | 4.27, 4.48, 4.84 | 0.30, 0.26, 1.87 |
+| committed | 2.26, 2.60, 2.74 | 0.05, 0.05, 0.28 | 6.07, 6.07, 6.07 | 0.30, 0.16, 1.04 |
+| served | 2.86, 3.15, 4.64 | 0.14, 0.12, 0.25 | 6.59, 6.74, 11.49 | 0.25, 0.07, 0.27 |
+| Round time p99; all current | 3.44; 5.41 | | 7.20; 13.7 | |
+
+With `neural` the coordinator was still busy for 2.8 of the first 3.1 s. With `transformer` the seal waited for the largest clinics' training, and the general expert's sum of 950 updates
+then took 1.4 to 2.2 s. Its all current was mostly predictions that missed their 40 ms.
