@@ -47,3 +47,8 @@ These machines were Zen 5, about 1.8 times as fast as the first ones, so the two
 
 With `neural` the coordinator was still busy for 2.8 of the first 3.1 s. With `transformer` the seal waited for the largest clinics' training, and the general expert's sum of 950 updates
 then took 1.4 to 2.2 s. Its all current was mostly predictions that missed their 40 ms.
+
+## The question for 200 clinics
+
+`firewalled`, `storage-peers` and `failure-at-peak` need 200 clinics that train at once, which is 50 CPU seconds in the first 0.3 s of a round. 32 cores would measure only their own queue. Each run takes 13 machines with
+8 cores, two clinics to a core, and one for the coordinator.
