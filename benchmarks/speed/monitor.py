@@ -1,6 +1,7 @@
 """Samples this machine's nodes from outside: the CPU time, memory and I/O of all their processes."""
 
 import asyncio
+import operator
 import os
 import time
 from contextlib import suppress
@@ -90,10 +91,13 @@ async def sample_activity(running: OpenCluster, record: HostRecord) -> None:
 
 async def sample_usage(running: OpenCluster, record: HostRecord, state_directory: Path) -> None:
     psutil.cpu_percent()
+    initial_times = psutil.cpu_times()
     while True:
         await asyncio.sleep(max(_USAGE_INTERVAL_S, _INTERVAL_S_PER_NODE * len(record.nodes)))
         emulator_ms = sum(map(_read_cpu_ms, running.emulator.pids)) if running.emulator else 0
         record.load.append((time.time(), psutil.cpu_percent(), emulator_ms))
+        times = initial_times._make(map(operator.sub, psutil.cpu_times(), initial_times))
+        record.steal_percent = 100 * times.steal / (times.user + times.nice + times.system + times.steal or 1)
         free_bytes = psutil.disk_usage(str(state_directory)).free
         record.least_free_disk_bytes = min(record.least_free_disk_bytes, free_bytes)
         for name, exit_code in running.supervisor.collect_exit_codes().items():

@@ -77,6 +77,8 @@ class HostRecord(msgspec.Struct, kw_only=True):
     nodes: dict[str, NodeRecord] = {}
     # (time, the busy percentage of all cores since the previous sample, the emulator's CPU time in ms)
     load: list[tuple[float, float, int]] = []
+    # Of the time in which its cores had work: the share that the hypervisor gave to other machines.
+    steal_percent: float = 0.0
     activity_times: list[float] = []
     # At the end of the run, and before its first counted round.
     emulator: Statistics | None = None

@@ -196,6 +196,8 @@ def describe_machines(run: Run) -> Iterator[str]:
     ]
     mean, peak = (_format_spread(map(function, loads), 0) for function in (statistics.fmean, max))
     yield f"start-up {run.report.startup_s:.0f} s; machines' CPU %: mean {mean}, peak {peak}"
+    steal = _format_spread((host.steal_percent for host in run.hosts), 0)
+    yield f"CPU steal %: {steal}; on the coordinator's machine {run.server.steal_percent:.0f}"
     if pairs := [(host.warm_up_emulator, host.emulator) for host in run.hosts if host.warm_up_emulator]:
         totals = {
             field: sum(np.subtract(getattr(last, field), getattr(first, field)) for first, last in pairs)
