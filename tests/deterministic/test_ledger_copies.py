@@ -67,11 +67,20 @@ def test_history_survives_witnesses_that_are_wiped_in_turn(seed, signal):
         assert dict(records) == schedule.oracle.records
 
 
+def start_hourly_rounds(schedule):
+    """After a restart, the third copies of the first checkpoint would wait minutes for tokens."""
+    service = schedule.coordinators[0].service
+    advance_until(
+        schedule, lambda: service.results and not service.get_core().view.list_under_replicated(), 60
+    )
+    return switch_to_hourly_rounds(schedule, round_count=1)
+
+
 @pytest.mark.parametrize("fault", ["partition", "freeze"])
 @pytest.mark.parametrize("seed", mark_exhaustive(range(3), excluding=[0]))
 def test_replaced_coordinator_confirms_no_read(seed, fault):
     with open_hourly_schedule(seed) as schedule:
-        old, new = switch_to_hourly_rounds(schedule, round_count=1), schedule.coordinators[1]
+        old, new = start_hourly_rounds(schedule), schedule.coordinators[1]
         schedule.call_coordinator(PauseRequested(True))
         schedule.advance_time(300)
         service, sequence = old.service, len(schedule.oracle.records)
@@ -99,7 +108,7 @@ def test_replaced_coordinator_confirms_no_read(seed, fault):
 def test_concurrent_reads_share_a_confirmation_and_polling_keeps_the_byte_limit():
     """The schedule itself fails once the server's bytes exceed the allowance."""
     with open_hourly_schedule(0) as schedule:
-        coordinator = switch_to_hourly_rounds(schedule, round_count=1)
+        coordinator = start_hourly_rounds(schedule)
         service, sequence = coordinator.service, len(schedule.oracle.records)
 
         async def measure_reads(read_count):

@@ -46,7 +46,7 @@ def test_takeover_does_not_await_a_clinic_that_has_withdrawn():
         view = find_active(network).service.get_core().view
         cut_off_from_peers(network, [name := network.list_plain_clinics()[0]])
         send_event(network, RoundRequested(3))
-        network.run_until(lambda: view.get_progress().phase == "merging")
+        network.run_until(lambda: view.get_progress().phase in ("merging", "serving"))
         # A slow report keeps the round open until the cut-off clinic has given up its downloads.
         slow_job = network.list_roots()[0], "trainer"
         network.world.job_times_s[slow_job] = 10

@@ -10,8 +10,10 @@ from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.cli.node_api import load_node_config
 from peermoe.ledger.records import load_genesis
+from peermoe.ledger.stored_copy import read_stored_state
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
+from tests.support.commands import wait_until
 from tests.support.damage import fail_writes
 
 
@@ -90,11 +92,15 @@ def test_writes_fail_on_the_coordinator(cluster):
     """Its database is only a copy, so saves and merges go on."""
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     tracer = cluster.create_tracer(author, expert)
+    # Records that are not written yet are served from memory.
+    wait_until(lambda: read_stored_state(Path(cluster.nodes[COORDINATOR].state_directory)))
     with fail_writes(cluster.get_pid(COORDINATOR)):
         assert cluster.save_tracer(tracer) == 201
         cluster.run_round()
         assert cluster.read_weights(author, expert, min_version=1)[0] == 1
         assert cluster.save_tracer(tracer) == 200
+        # So are those of the last write, until the next one fails.
+        wait_until(lambda: cluster.send_request(COORDINATOR, "GET", "/v1/ledger").status != 200)
         response = cluster.send_request(COORDINATOR, "GET", "/v1/ledger")
         assert (response.status, response.parse_json()["error"]) == (503, "disk_full")
     check_promises(cluster, expert)

@@ -303,7 +303,10 @@ class Archive:
         async with self._write_lock:
             await self._repair_database()
             if entries := list(self._unwritten):
-                await self._add_rows(lambda: self._store_batches(entries))
+                try:
+                    await self._add_rows(lambda: self._store_batches(entries))
+                finally:
+                    self._last_written = []
                 del self._unwritten[: len(entries)]
                 self._unwritten_saves.clear()
             self._last_written = entries
