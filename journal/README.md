@@ -20,6 +20,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Check of the test changes in 0.2.1](test-changes-in-0.2.1.md)
 - [Checking trainers' contributions from outside](traced-trainers.md)
 - [A clinic that restarted on a full disk refused its intact approved model](renumbered-adoption-full-disk.md)
+- [A custom model with 64 experts of 20 MB](large-custom-models.md)
+- [A network after 1,000 merges](long-life.md)
 - [A clinic's own time in a round](clinic-cpu.md)
 - [Clocks, proxies, telemetry and old dependencies](host-environment.md)
 - [The closed vocabulary and text normalisation](closed-vocabulary.md)
@@ -30,6 +32,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Coordinator CPU and clinic CPU](control-plane.md)
 - [The coordinator's byte allowance](byte-allowance.md)
 - [The critical path from a trained delta to an installed version](critical-path.md)
+- [The coordinator's core with masks, domains and pauses](coordinator-with-masks.md)
 - [The coordinator's work between a round's opening and its announcement](coordinator-critical-path.md)
 - [Damaged files](damaged-files.md)
 - [The dashboard's data and its token](dashboard.md)
