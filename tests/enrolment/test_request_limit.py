@@ -18,14 +18,14 @@ MIN_WAIT_S = 5
 ARGUMENTS = ("--witnesses", 3, *SMALL_MODEL)
 
 
-def is_call_delayed(function, *arguments):
-    """A delayed call stays pending, so it competes with the test's later commands."""
+def start_call(function, *arguments):
+    """Return its future. A delayed call stays pending, so it competes with the test's later commands."""
     executor = ThreadPoolExecutor(1)
     future = executor.submit(function, *arguments)
     executor.shutdown(wait=False)
-    if is_done := bool(wait([future], MIN_WAIT_S).done):
+    if wait([future], MIN_WAIT_S).done:
         future.result()
-    return not is_done
+    return future
 
 
 @pytest.mark.long_fault
@@ -41,9 +41,10 @@ def test_restarted_coordinator_does_not_block_its_own_host(tmp_path):
         client = EnrolmentClient(config.enrolment_addresses, create_node_context(config.credentials))
         for _ in range(200):
             socket.create_connection(split_address(config.enrolment_addresses[0]), 30).close()
-            if is_call_delayed(client.fetch_network):
+            if not (call := start_call(client.fetch_network)).done():
                 break
         deployment.run_command(COORDINATOR, "revoke", invited_name)
+        call.result()
 
 
 @pytest.mark.long_fault
@@ -58,9 +59,8 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         deployment.start_founders(3)
         initial_bytes = wait_for_clinics()["server_bytes"]
         for name in founders * 40:
-            if is_call_delayed(diagnose_node, deployment.get_config_file(name)):
+            if not (call := start_call(diagnose_node, deployment.get_config_file(name))).done():
                 break
-        assert "FAIL" not in capsys.readouterr().out
         config = load_node_config(deployment.get_config_file(founders[0]))
         context = create_node_context(config.credentials)
         client = EnrolmentClient(config.enrolment_addresses, context)
@@ -68,6 +68,8 @@ def test_repeated_doctor_runs_leave_room_for_a_join_a_renewal_and_a_restart(tmp_
         deployment.join_clinic(new_clinic, deployment.invite_clinics(new_clinic)[new_clinic])
         status = wait_for_clinics()
         assert status["server_bytes"] - initial_bytes < status["allowance_bytes"]
+        call.result()
+        assert "FAIL" not in capsys.readouterr().out
         for name in (COORDINATOR, *founders):
             deployment.stop_node(name)
         deployment.start_coordinator()

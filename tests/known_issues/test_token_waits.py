@@ -3,11 +3,16 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from peermoe.coordinator.core.events import ReplacementRequested
+from peermoe.ledger.models import describe_model
 from tests.deterministic import test_allowance_liveness as liveness
 from tests.deterministic import test_ledger_backlog as backlog
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import submit_delta
+from tests.deterministic.hourly_network import open_network
+from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES
 from tests.deterministic.test_history_download import open_network_with_stale_deltas
 from tests.deterministic.test_promotion_bytes import list_served_releases, promote_release
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -55,3 +60,17 @@ def test_takeover_beside_lagging_witnesses_takes_under_a_minute(stopped_host_cou
             node.stop_process()
         with expect_known_bug():
             network.run_until(lambda: find_active(network) not in (None, previous), MAX_WAIT_S)
+
+
+def test_clinics_rejoin_within_a_minute_of_each_of_five_model_changes():
+    with open_network(
+        0, 5, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES, shared_length=liveness.SHARED_LENGTH
+    ) as network:
+        for index in range(5):
+            active, model = find_active(network), describe_model(network.get_context().state.genesis)
+            spec = replace(model.spec, options=model.spec.options | {"shared_sample_size": 4 + index})
+            event = ReplacementRequested(replace(model, spec=spec))
+            active.process.run_function(active.service.get_core().send_event, event)
+            network.advance_time(2)
+            with expect_known_bug():
+                liveness.wait_for_clinics(network, MAX_WAIT_S)

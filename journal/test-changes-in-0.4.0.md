@@ -1,0 +1,39 @@
+# Check of the model replacement, and of the test changes in 0.4.0
+
+The tester is a model, and wrote none of the code or the tests that it checked.
+
+## Model replacement
+
+Local clusters of 4 to 8 nodes with synthetic notes went through about 30 replacements: labels, columns, the vocabulary, `builtin`, `transformer` and `neural`. The runs included state
+written by 95447e04, storage peers, later joins, concurrent commands, and a kill, pause, wipe or old disk during nine of them and one rollback. No approved answer changed, no version went backwards,
+and all 9 acknowledged API deltas of the run with faults were merged.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Another unit passed the check, and clinics then read unchanged numbers in it | A cluster | Refused. A clinic's own unit already converts. |
+| With 24 or 64 labels, reordering them permuted the gate | Reading | The shipped models' label tensors are named. |
+| A custom model's label axis other than the first stayed in the old order | Reading | With an equal label count, no axis can be recognised, so no weights stay. |
+| After a restart, the policy promoted a refused release over an operator's newer one | Reading | It compares only a release that it has just created. |
+| The policy ended or extended an operator's trial of a scheduled release | Reading | The ledger's state says who promoted last. |
+| A conversion dropped remainders of release 0.2, which can hold most of a merge | Reading | Refused until a round has added them. |
+| The third change in 15 s disconnected 5 clinics for over 160 s | A cluster | Open. In the simulation each change costs about 160 kB, and 400 to 430 s once the tokens are used up. |
+
+Wrong guess: `label_order` is measured only in the first four updates, so a new, unordered label might never be learned. With 12 simulated clinics, its recall was 0.91 after ten rounds,
+against 0.97 with a new measurement, and the overall accuracy was higher (0.67 against 0.63). It stays.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| The checker skips `rollback_digest` for conversions | Weakened: any record could claim it. It now needs a `model_replaced` before it, and no unmerged contribution. |
+| The oracle's fold tolerance (07e0ce55) | Weakened: 25 times wider for every merge of a folding network. In 30 schedules only folds needed it, so only folds and late terms have it now. |
+| Seeded weights without holders | Too wide: it covered merges, and the founding model's digest under another model. It now covers rollbacks to the current initial weights. |
+| `test_request_limit` | Weakened: the delayed call no longer had to succeed. The old test passed, so nothing was hidden. The assertion is restored. |
+| A refusal for withdrawn shared parts is not final (3d3bff6b) | Accepted. The operator oracle separately rejects a save from those parts. |
+| A checkpoint's deferred expiry (4d9ed3f9) | Accepted: one checkpoint fewer, and only for a requested rollback's target. |
+| Two storage peers in each merge (95447e04) | As strict. Another assertion shows that each peer holds blobs. |
+| Retention stops at a conversion | A documented limit. The release of the previous model is checked instead. |
+| The replacement oracle | Accepted. It exempts rounds that only merge, and their successors, from the interval. It has no personal parts and no change of shape. |
+| Mutation `no-redial-limit` | Accepted. It now removes both of two defences, so it does not show that each is needed. |
+| `test_history_download`, `test_shifts`, the restart timeouts, three hourly schedules, the upgrade from the first release | Stricter |
+| The checker polls less often above 100 clinics; the neural precomputation may repeat a forward pass; the trainer's niceness | They follow changes of the design, and cover no promise less. |
