@@ -172,6 +172,17 @@ def test_frequent_readers_do_not_keep_a_download_from_failing():
     assert driver.effects.count(events.ReportUnavailable(0)) == 1
 
 
+def test_head_whose_holders_have_not_reconnected_is_no_problem():
+    driver = Driver(1)
+    updates = driver.handle_events(Heads([Head(0, 0, 3, "v3", (), None, None, 0, fast_holder_count=0)]))
+    for _ in range(MAX_FAILURE_COUNT):
+        driver.finish_update((updates or list(driver.core.active.values()))[0], "peers_unreachable")
+        driver.now += 60
+        updates = driver.handle_events()
+    assert events.ReportUnavailable(0) in driver.effects
+    assert not any(isinstance(effect, events.ReportProblem) for effect in driver.effects)
+
+
 def test_initial_weights_are_reported_as_undelivered_only_once_they_have_a_holder():
     def fail_downloads(head):
         updates = driver.handle_events(Heads([head]))

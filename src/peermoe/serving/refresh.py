@@ -349,7 +349,8 @@ class RefreshCore:
             if self.failure_counts[expert] == MAX_FAILURE_COUNT and expert not in self.unavailable:
                 self.unavailable.add(expert)
                 failed_count = sum(count >= MAX_FAILURE_COUNT for count in self.failure_counts.values())
-                if failed_count == 1 and not _awaits_first_upload(update.head):
+                # The coordinator knows if it has listed no holder, as just after its restart.
+                if failed_count == 1 and update.head.fast_holder_count:
                     yield events.ReportProblem("download_failed", f"expert {format_expert(expert)}: {error}")
                 yield events.ReportUnavailable(expert)
 
