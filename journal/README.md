@@ -124,6 +124,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The transformer contains the built-in model](transformer-blend.md)
 - [The transformer model](transformer-model.md)
 - [The transformer's cohort expert, and its last tenths](transformer-cohorts.md)
+- [The transformer's round on one core](transformer-speed.md)
 - [Transport](transport.md)
 - [Tree or stripes for a hot expert](reduction.md)
 - [Two soaks did not settle after a witness's host was wiped or restored](lead-wiped-witness-soak-stall.md)
