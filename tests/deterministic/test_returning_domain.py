@@ -1,13 +1,11 @@
 """A failure domain that returns during masked saves delays the round little, on the virtual clock."""
 
-import pytest
 from msgspec.structs import replace
 
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.test_failure_domains import LINKS, SETTINGS, declare_domains, wait_for_repair
 
 
-@pytest.mark.exhaustive
 def test_return_of_a_domain_delays_a_round_by_under_a_second():
     with open_network(
         0, len(LINKS), links=LINKS, settings=replace(SETTINGS["small"], masking=True)

@@ -77,6 +77,18 @@ def test_silent_peer_is_suspect_before_it_is_stalled_and_until_it_answers():
     assert not target.lease.is_suspect
 
 
+@pytest.mark.parametrize(("elapsed_s", "is_suspect"), [(5, False), (35, True)])
+def test_no_peer_is_suspect_soon_after_another_has_answered_late(elapsed_s, is_suspect):
+    node = Node()
+    busy = node.add_target(0.4)
+    node.world.run_until(1)
+    busy.awaited_count = 0
+    node.world.run_until(elapsed_s)
+    silent = node.add_target()
+    node.world.run_until(elapsed_s + 0.55)
+    assert silent.lease.is_suspect == is_suspect
+
+
 @pytest.mark.parametrize("has_unread_answer", [False, True])
 def test_busy_event_loop_does_not_delay_the_verdict_on_a_delivered_probe(has_unread_answer):
     node = Node()

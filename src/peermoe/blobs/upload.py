@@ -41,6 +41,8 @@ async def place_blobs(
     has_third_copy = holder_count > 1 and all(
         pin.clinic and (is_small or is_masked(offer.transfer.data)) for pin, offer in offers.items()
     )
+    # A second late candidate suggests overload, so only a stall ends the call to it.
+    has_failed_over = False
     for index, peer in enumerate(candidates):
         if len(holders) >= holder_count:
             break
@@ -52,7 +54,7 @@ async def place_blobs(
         forward_count = 1 + has_third_copy if holder_count - len(holders) > 1 else 0
         has_substitute = shares.get(peer.name, "") in (shares.get(other.name) for other in remaining)
         # A further copy costs a holder little, but an author only if it is small.
-        is_replaceable = has_substitute and (holder_count == 1 or is_small)
+        is_replaceable = has_substitute and (holder_count == 1 or is_small) and not has_failed_over
         try:
             connection = await exchange.endpoint.connect_peer(peer)
             stored = await request_store(
@@ -66,6 +68,7 @@ async def place_blobs(
             )
         except (ConnectionError, RefusalError) as error:
             logger.info("%s did not store a blob: %s", peer.name, error)
+            has_failed_over = True
         else:
             holders += [name for name in stored if name not in holders]
     return holders

@@ -382,7 +382,10 @@ class FailureDetector:
                 suspects.append(lease)
                 lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
-        for lease in suspects if now >= self._overloaded_until else ():
+        # A recent late answer shows busy peers, whose load a failover would raise.
+        busy_since = now - _DELAY_MEMORY_RATIO * OPERATION_TIMEOUT_S
+        has_busy_peers = bool(self._late_answer_times) and self._late_answer_times[-1] > busy_since
+        for lease in () if has_busy_peers else suspects:
             if lease.is_probe_delivered or not (lease.has_seen_congestion or lease.is_proxied):
                 lease.is_suspect = True
                 lease.on_suspicion()

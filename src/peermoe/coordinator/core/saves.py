@@ -151,6 +151,9 @@ class SaveTracker:
             ):
                 is_protected = survives_one_failure(fleet, keepers)
             if not is_protected:
+                if len(masking.key_holders) < SHARE_COUNT and self._lacks_shares(pin, declaration):
+                    # It was masked while a domain was missing, which has returned.
+                    self._send_holders(pin, message)
                 return
             holders = choose_masked_holders(fleet, keepers, author)
         else:
