@@ -1,10 +1,14 @@
 """With declared failure domains, the loss of a whole one destroys nothing that was saved."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
+from peermoe.coordinator.core.events import DomainRequested
 from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
+from peermoe.model.aggregation import SHARE_COUNT
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.test_schedules import run_schedules
@@ -82,6 +86,34 @@ def test_holders_span_domains_before_and_after_the_loss_of_one(size, seed):
             saved_ids & chain.pending.keys() for chain in get_view(network).state.lineages.values()
         )
         assert get_view(network).list_lost() == []
+
+
+@pytest.mark.parametrize("position", [0, SHARE_COUNT], ids=["holder", "substitute"])
+def test_domain_set_between_rounds_gives_no_domain_two_key_shares(position):
+    def record_key_holders():
+        for chain in get_view(network).state.lineages.values():
+            key_holders.update(item.masking.key_holders for item in chain.pending.values())
+
+    links = [dataclasses.replace(link, domain=DOMAINS[index % 3]) for index, link in enumerate(LINKS)]
+    with open_network(0, len(links), links=links, settings=SETTINGS["small"]) as network:
+        for _ in range(2):
+            network.run_round()
+        active, context, key_holders = find_active(network), network.get_context(), set()
+        domains = context.fleet.domains.declared
+        peers = next(iter(context.fleet.members["clinic-11"].assignment.holders.values()))
+        event = DomainRequested([peers[position].name], domains[peers[position + 1].name])
+        active.process.run_function(active.service.get_core().send_event, event)
+        wait_for_repair(network)
+        # Training ends before an answer to the clinic's intent can arrive.
+        for name in network.clinics:
+            network.throttle_node(name, 0.01, ["trainer"])
+        network.inject_faults = record_key_holders
+        assert network.run_round().inclusion == 1
+
+    assert key_holders
+    for names in key_holders:
+        shares = {(domains[name], index % SHARE_COUNT) for index, name in enumerate(names)}
+        assert len(shares) == len(dict(shares)), f"a domain has two key shares: {sorted(shares)}"
 
 
 @pytest.mark.parametrize("first_seed", mark_exhaustive([0, 2, 4], excluding=[0]))

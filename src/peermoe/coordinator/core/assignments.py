@@ -41,6 +41,20 @@ def send_advance_assignments(context: Context, round_number: int, new_names: Set
             send_assignment(context, clinic, round_number, holders, undecided)
 
 
+def renew_advance_assignments(context: Context, moved_names: Collection[str]) -> None:
+    """After `moved_names` have changed their failure domain, one domain could get two key shares."""
+    state = context.state
+    for clinic, member in context.fleet.members.items():
+        if member.is_connected and (previous := member.assignment) and previous.round > state.round_number:
+            holders = {
+                expert: context.placement.rank_holders(clinic, state.get_lineage(clinic, expert))
+                for expert in previous.holders
+            }
+            names = {peer.name for peers in holders.values() for peer in peers}
+            if holders != previous.holders or not names.isdisjoint(moved_names):
+                send_assignment(context, clinic, previous.round, holders, previous.undecided_experts)
+
+
 def is_assignment_current(
     member: Member,
     round_number: int,

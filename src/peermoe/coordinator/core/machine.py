@@ -12,6 +12,7 @@ from peermoe.coordinator.core import (
     replacements,
     rollbacks,
 )
+from peermoe.coordinator.core.assignments import renew_advance_assignments
 from peermoe.coordinator.core.capacity import update_retention
 from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, require_numbers
 from peermoe.coordinator.core.context import Context
@@ -210,6 +211,7 @@ class CoordinatorMachine:
                 for name in filter(self._fleet.members.__contains__, clinics):
                     context.placement.add_peer(name)
                 context.holdings.unchecked_clinics.update(clinics)
+                renew_advance_assignments(context, clinics)
             case events.RoundRequested(number):
                 self._scheduler.request_round(number)
             case events.ReleaseRequested(name):
