@@ -5,6 +5,7 @@ from collections import Counter
 from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.model.synthetic import compute_clinic_experts
+from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
 
 
@@ -50,3 +51,20 @@ def test_contribution_whose_other_authors_are_destroyed_is_merged_with_recruits(
         assert not state.lineages[expert].pending
         assert survivor in state.lineages[expert].merged_authors
         assert len(state.lineages[expert].merged_authors.difference(others)) == 3
+
+
+def test_round_resumed_after_a_takeover_expects_no_contribution_to_an_omitted_lineage():
+    with open_masked_network(40, expert_count=32, experts_per_round=3, used_expert_count=3) as network:
+        state = network.get_context().state
+        experts = [compute_clinic_experts(state.genesis.model, name).used for name in network.clinics]
+        assert {3, 4} & set(Counter(expert for used in experts for expert in used).values())
+        number = state.round_number + 1
+
+        def kill_coordinator(_):
+            find_active(network).stop_process()
+            return ()
+
+        network.run_round(kill_coordinator, 0.3)
+        result = network.find_result(number)
+        assert [item for item in result.lineages if item.version is None] == []
+        assert all(item.included_count == item.contribution_count for item in result.clinics.values())

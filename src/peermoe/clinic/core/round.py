@@ -168,7 +168,7 @@ class RoundCore:
         self.round_number, self._message, self._job = message.round, message, None
         if isinstance(message, RoundOpen) and self._training and self._has_joined():
             # A new session repeats the opening, while the training goes on.
-            yield self._create_intent(self._training.selection)
+            yield self._create_repeated_intent(self._training)
 
     def _advance_opening(self, opening: RoundOpen) -> Iterator[Effect]:
         if self._training and self._has_joined():
@@ -218,6 +218,14 @@ class RoundCore:
         self._has_reported_idle = is_idle
         next_experts = sorted(selection.next_experts) if selection.shared else None
         return Intent(self.round_number, selection.example_counts, sorted(self.followed), usage, next_experts)
+
+    def _create_repeated_intent(self, training: TrainExperts) -> Intent:
+        """A new coordinator does not know the omitted experts, and would expect contributions to them."""
+        intent = self._create_intent(training.selection)
+        counts = {expert: intent.example_counts[expert] for expert in training.experts}
+        followed = sorted(self.followed | (intent.example_counts.keys() - counts.keys()))
+        # Empty `example_counts` would report a clinic that selects no expert.
+        return msgspec.structs.replace(intent, example_counts=counts, followed=followed) if counts else intent
 
     def _advance_closing(self, closing: RoundClosing) -> Iterator[Effect]:
         if self._trainer in (TrainerState.OVERDUE, TrainerState.HUNG):
