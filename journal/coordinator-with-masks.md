@@ -41,6 +41,19 @@ Unless a row says otherwise, it is one run on a shared 32-core AMD EPYC machine 
 | Heartbeats to the witnesses during a backlog, so that the lease's grace need not cover it | The grace is 1 s at 1,200, and 2.5 to 4.5 s at 5,000. |
 | Three threads compute the TLS handshakes | 3,000 clinics join in 7.7 and 8.0 s instead of 11.6 and 11.7. The main thread takes 5.2 s instead of 9.1, and the process 11.4. |
 
+## Results
+
+The first three rows are from the bench box (AMD EPYC Milan), at 76f77301, with three benchmarks at once on separate cores. The others are single runs on the shared machine.
+
+| Measurement | Before | After | Target |
+|---|---|---|---|
+| CPU-seconds a round, 1,200 clinics | About 3.8 (shared machine) | 3.2 to 3.6 | 0.8: missed |
+| The same, 1,000 clinics with `--deployed` | 7.6 (one run) | 4.3 to 4.9 | 0.8: missed |
+| The same, 100 clinics | 0.85 to 0.88 | 0.77 to 0.92 | |
+| A frozen coordinator's cost, 1,200 clinics | | 2.4 s | 4 s: met |
+| The same, 5,000 clinics | 32 s | 7.4 s | 8 s: met |
+| A round, 12,000 clinics | | Not measured; 5,000 take 13 to 16 s | 6 s: missed |
+
 ## The fixed cost at 100 clinics
 
 There is no single one. The 64 lineages have their seals, plans and commits at any size, and each clinic gets nine frames of heads and sends ten of reports, because the delays that
@@ -70,5 +83,5 @@ No function has 3% by itself. A contribution is about 150 Python calls on object
 | Debian's optimised build of Python | 5% less in the core, within the noise. |
 | TLS and probes in front-end processes | At most 1.5 times (calculated). The limiter, the meter and the shared parts use the connections directly. |
 
-The target needs both front ends and a core in native code or in arrays. Above 5,000 clinics the close is the longest stall, 1.1 to 1.7 s, and sets the lease's grace:
-half of it compares each large group with every faster peer.
+The target needs both front ends and a core in native code or in arrays. At 5,000 clinics the close was the longest stall, 1.1 to 1.7 s, and set the lease's grace.
+Half of it compared each large group with every faster peer. It now compares a sample, and the stall has not been measured again.
