@@ -12,6 +12,7 @@ from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.machine import CoordinatorMachine
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.ledger import records
 from peermoe.ledger.state import create_state
 from peermoe.masking.norms import SKETCH_BYTES
@@ -244,6 +245,19 @@ def test_tiny_contribution_has_no_coefficient_above_1_and_is_summed_only_if_need
     ]
     assert len(coefficients) == author_count and 0 < min(coefficients) <= max(coefficients) <= 1
     assert sum(value > 0.1 for value in coefficients[1:]) == unaffected_count
+
+
+def test_domain_that_reconnects_first_gets_two_key_shares_only_if_no_other_returns():
+    def request_holders():
+        network.announce_experts(network.names)
+        return [peer.name for peer in network.get_latest(control.Assignment)["c0"].holders[0]]
+
+    network = MaskedNetwork(domains="xxxyyzz")
+    network.names = network.names[:3]
+    network.start_coordinator()
+    assert len(request_holders()) == 1
+    network.advance_time(OPERATION_TIMEOUT_S)
+    assert sorted(request_holders()) == ["c1", "c2"]
 
 
 def test_first_round_gives_no_domain_two_key_shares():

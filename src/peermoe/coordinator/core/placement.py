@@ -21,6 +21,7 @@ from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, ROOT_COUNT
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.ledger.state import LedgerState
 from peermoe.masking.contribution import get_blob_size
 from peermoe.masking.shares import order_key_holders
@@ -208,7 +209,7 @@ class Placement:
         """
         fleet, group = self._fleet, self.join_group(clinic, lineage)
         candidates = self._refresh_candidates(group)
-        if not group.rankings:
+        if not group.rankings or len(group.rankings[0]) < 2:
             first, substitutes = candidates[: self._copy_count], candidates[self._copy_count :]
             group.rankings = tuple(
                 fleet.list_peers(self.separate_shares(first[i:] + first[:i] + substitutes))
@@ -235,8 +236,9 @@ class Placement:
             extended = extended + self.choose_further_peers(1, other_holders, [author, *extended])
             if len(ordered := order_key_holders(extended, domains.declared)) <= position:
                 break
-        # While a single domain can hold, it has to get two.
-        return ordered if len(ordered) >= 2 else names
+        # While a single domain can hold, it has to get two. Early in an epoch, it has only reconnected first.
+        is_reconnecting = self._fleet.now - self._fleet.started_at < OPERATION_TIMEOUT_S
+        return ordered if len(ordered) >= 2 or is_reconnecting else names
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
         """A clinic keeps its group through the rounds in which it trains other experts."""
