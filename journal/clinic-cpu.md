@@ -16,10 +16,33 @@
 **A change that was partly undone.** A prediction beside the trainer took twice as long, so the trainer got niceness 4. On holders, the event loop then took its core: 1% of them needed
 690 ms for their first update. Only fits and long trainings yield now.
 
+## Together
+
+Three alternating runs each, on 32 dedicated AMD EPYC cores without VNNI. They include the other changes up to f1ce0367.
+
+| 30 `neural` clinics, 14 rounds back to back | 033d81e | f1ce0367 |
+|---|---|---|
+| Round time p99, s: the median of rounds 3 to 14 | 6.02, 5.73, 5.40 | 1.83, 1.76, 1.87 |
+| CPU time with start-up, s | 2,151, 2,039, 2,122 | 410, 393, 423 |
+| Accuracy in round 14, % | 73.9 to 74.4 | 70.9 to 71.2 |
+
+The earlier release slows down with each round, so over rounds 3 to 10 the ratio is 2.6, not 3.1. It also [merges more experts](small-network-accuracy.md).
+
+| `benchmarks.predict` on a holder; the host was contended in three of the six runs | 95447e04 | f1ce0367 | Target |
+|---|---|---|---|
+| `builtin`: p99, ms | 9.4, 10.5, 28.7 | 12.0, 11.6, 9.6 | 10 |
+| `builtin`: notes a second in batches | 5,600, 4,200, 5,000 | 5,300, 5,000, 6,400 | 10,000 |
+| `neural` on one core: p99, ms | 49, 45, 48 | 44, 56, 43 | 20 |
+
+These ranges overlap, so they show no gain.
+
 ## What stands in the way
 
-`builtin` misses its 60 CPU-ms a round. With 48 clinics on a busy machine, the half that held no blobs used 166 ms, of which 144 were user time. The model's work for a median clinic takes 20 ms in
+`builtin` misses its 60 CPU-ms a round. With 48 clinics on a busy machine, the half that held no blobs used 120 ms; 166 before the heap kept its pages, in a run under other load. The model's work for a median clinic takes 20 ms in
 a loop: training 5, encoding 2, three fits 6, scoring 5 and new notes 2. The rest is flat. No function of the event loop has over 6%: installs, TLS frames, transfers and the hand-over
 to threads each have 2 to 6%, masks and their key exchange 5%, and reading the grown export 9%. Idle timers take 2 ms a second, which is 25 ms of that benchmark's cycle.
 
-With `neural`, a round's first prediction took 19 ms at the median, against 11 ms for later ones. About half is the encoder, whose time is in its matrix products.
+A `builtin` batch is Python code for each note: two fifths in the text filter, a third in tokens and negation, and an eighth in other readings. Halving it needs native code.
+
+With `neural`, the median prediction takes 13 to 16 ms without VNNI, so the p99 cannot be 20 ms on a core that also trains. About half is the encoder, whose time is in its matrix products, and
+a note with an uncertain negation is encoded again for each reading. At 1,000 clinics, a round's first prediction took 19 ms at the median, and later ones 11.

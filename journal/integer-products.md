@@ -20,6 +20,8 @@ and the output layer are four passes over 51 kB. A clinic's fit has 550 notes an
 An input is rounded to 7 bits, because 8 would saturate the 16-bit sums of a processor without VNNI. That error of 1.5% applies to training notes only, whose inputs are rounded
 once, so dense and factored weights still agree. A prediction uses three digits, and equals the `float32` result to 1e-6.
 
+After 20 simulated rounds with 3 MB experts, BANKING77 scored 93.08% both before and after, and held-out wordings 57.1% and 57.3% (one seed).
+
 | CPU ms, best of 4 to 9 on a busy machine | Before | After |
 |---|---|---|
 | One note, exact: general; routed expert | 1.1; 1.2 | 0.36; 0.21 |
