@@ -29,6 +29,8 @@ against 0.97 with a new measurement, and the overall accuracy was higher (0.67 a
 | The oracle's fold tolerance (07e0ce55) | Weakened: 25 times wider for every merge of a folding network. In 30 schedules only folds needed it, so only folds and late terms have it now. |
 | Seeded weights without holders | Too wide: it covered merges, and the founding model's digest under another model. It now covers rollbacks to the current initial weights. |
 | `test_request_limit` | Weakened: the delayed call no longer had to succeed. The old test passed, so nothing was hidden. The assertion is restored. |
+| `test_ledger_copies` restarts only after repair (1c1a94ce) | Eased. With the earlier setup, seed 0 still lacks third copies 300 s after the restart, for want of tokens. That setup is now an expected failure. |
+| An empty version during a pause (25d459e2); the waits in `test_disk_errors` and `test_round_stalls` | Accepted. The version must keep its digest, and the final assertions are unchanged. |
 | A refusal for withdrawn shared parts is not final (3d3bff6b) | Accepted. The operator oracle separately rejects a save from those parts. |
 | A checkpoint's deferred expiry (4d9ed3f9) | Accepted: one checkpoint fewer, and only for a requested rollback's target. |
 | Two storage peers in each merge (95447e04) | As strict. Another assertion shows that each peer holds blobs. |

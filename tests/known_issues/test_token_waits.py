@@ -5,10 +5,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from peermoe.coordinator.core.events import ReplacementRequested
+from peermoe.coordinator.core.events import PauseRequested, ReplacementRequested
 from peermoe.ledger.models import describe_model
 from tests.deterministic import test_allowance_liveness as liveness
 from tests.deterministic import test_ledger_backlog as backlog
+from tests.deterministic import test_ledger_copies as copies
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import submit_delta
 from tests.deterministic.hourly_network import open_network
@@ -74,3 +75,13 @@ def test_clinics_rejoin_within_a_minute_of_each_of_five_model_changes():
             network.advance_time(2)
             with expect_known_bug():
                 liveness.wait_for_clinics(network, MAX_WAIT_S)
+
+
+def test_first_checkpoint_gets_its_third_copies_within_five_minutes_of_a_restart():
+    with copies.open_hourly_schedule(0) as schedule:
+        coordinator = copies.switch_to_hourly_rounds(schedule, round_count=1)
+        schedule.call_coordinator(PauseRequested(True))
+        schedule.advance_time(300)
+        subjects = copies.call_service(schedule, coordinator, coordinator.service.list_under_replicated)
+    with expect_known_bug():
+        assert subjects == []
