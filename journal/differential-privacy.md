@@ -46,3 +46,8 @@ The frozen encoder probably explains the rest of the distance to the fine-tuned 
 
 12 NEISS hospitals with MiniLM, 5% paused, a standby and a budget of 10 rounds (26674cea). The coordinator was killed in round 4, which lost its sum and stayed spent. The other nine merged, in 8 to 12 s each
 on eight shared cores. OpenDP needs 18 µs for a sample, or 2.6 s for an update with 17 labels, which is most of a round.
+
+## Against the target
+
+With all 352,000 notes, the transformer without privacy scored 57.3, and with epsilon 8 it scored 56.1: within the target of 1.5, in one simulated run each. The former is
+`python -m benchmarks.real_notes DATA --options '{"routed_experts_per_round":0}'` at about 5842fd23. Routed experts were omitted to save time; with a tenth of the notes they gain 0.1.
