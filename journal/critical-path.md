@@ -3,6 +3,9 @@
 **Problem.** With masks, `builtin` at 30 clinics went from 0.87 to 1.47 s, and at 1,000 clinics a few saves came 2 to 5 s after the others. We logged every
 message, fsync and flow of each node, with its connection's window and pacing rate, and followed the last contribution of each round.
 
+**Result.** `builtin` at 30 clinics, with the command of [performance.md](../docs/performance.md), on 32 dedicated cores, in three alternating runs: a p99 of 1.33 to 1.52 s at 95447e04,
+and 0.93 to 0.99 s at 0ad1429a, which also has a cheaper coordinator and training. Peer bytes fell only from 59 to 56 MB, against 24 MB without masks.
+
 ## The limit
 
 Calculated for a rural clinic, with 30 ms for a hop and 65 ms for a commit. `neural` uploads 0.45 MB, and `transformer` 1.1 MB.
@@ -34,10 +37,26 @@ Real clusters of 30 clinics on emulated links, on 8 busy cores, so only counts a
 | 20 Mbps holders sent 2.2 MB, and were last in every round. | Placement counts mask sums and a holder's own uploads. A group's size follows its own expert's bytes. | Not measured alone |
 | At 1,000 clinics, updates were ready after 0.23 s and assigned after 1.3 to 1.8 s. 2,700 connections opened then. | Assignments are sent between rounds, and again only if they change. | |
 | With three domains, a save needs both holders outside the author's domain, and only the first had a substitute. One pause made a whole group mask and upload again. | Each share has a substitute. | See the next table |
+| At 1,000 clinics (95f0b68f), a holder that had paused between rounds delayed its groups by 0.7 to 1.4 s. | An upload turns to the substitute on suspicion, before the coordinator's verdict. A small blob is pushed again, not pulled. | 0.17 s and 0.06 s less for a paused holder (simulated) |
+| With `transformer` there, 99% had saved at 3.7 s, and the seal came at 4.3 to 4.9 s. The hot expert's roots then waited 1.2 to 2.1 s for sums. | A seal omits one in 125 clinics of each link class. Merges precede training. A root downloads a large sum once, not twice. | Not measured alone |
 
 ## Faults
 
-TABLE
+The other clinics' p99 in seconds, from [the round-tail benchmark](../docs/simulation.md#the-round-tail-benchmark), in virtual time. Inclusion was 100% throughout.
+
+| Fault | 95447e04 | ff9dbda9 |
+|---|---|---|
+| None | 1.19 | 1.03 |
+| A holder paused before the round | 4.95 | 1.15 |
+| One holder paused during the uploads; two | 2.03; 4.77 | 1.51; 2.12 |
+| A root killed; two roots paused | 1.24; 2.41 | 1.06; 2.24 |
+| A domain killed | 2.16 | 1.15 |
+| A clinic cut off; a third paused | 2.35; 2.36 | 2.16; 2.08 |
+| A slow relay; a slow trainer | 1.89; 2.32 | 1.52; 2.12 |
+
+After a domain's loss, the seals had waited a second for it to reconnect, and an abandoned transfer had held the next holder for 3 s. With both fixed (fddd7bd9), a real
+`failure-at-peak --clinics 12 --model builtin --expert-size 1MB --gap 2.5 --hospital-notes 0` on 8 shared cores added 0.47, 0.65 and 0.82 s for `kill-domain`, and 1.35 s for `pause-holders`,
+with full inclusion. Two of four earlier runs included only 89 and 97%, because the loss left lineages with fewer than three authors. That can still happen.
 
 ## A returning domain
 
@@ -51,9 +70,17 @@ The second probably also explains the one real round that deferred six lineages 
 
 ## What failed
 
-- **Failing over on suspicion.** A holder turned to the substitute when a delivered probe was half overdue, and answered only after its report had left. A paused holder then cost
-  0.09 s less in the simulation, and rounds with random pauses nothing less. The seal preceded the coordinator's verdict, so the plan named the paused holder. Deleted.
+- **Failing over on every suspicion.** Six overloaded storage peers for 200 clinics answered probes late, and 17,000 failovers raised their load. An upload now fails over once, and not
+  within 30 s of any late answer. With 36 clinics on 2 busy cores, 143 failovers in 7 rounds became 13 in 9.
+- **Assignments that are repeated only for new holders.** They also have to follow a change of domains, or one domain gets two key shares.
 - **Five expected authors suffice for an advance admission.** While the gate changes, forecasts of 5 and 9 authors became 1 and 3, and 30 clinics included only 97%. It takes nine.
 - **The clinic withdraws only what it was to train.** Under a disk limit, the opening omits assigned experts, and the round waited until its deadline.
 - **Not built.** Mask sums that are sent encrypted before the seal would save one hop, and would put their key at the coordinator. Values of 20 bits would save 0.07 s, for a new stored format.
   Uploading before the admission, without any forecast, would leave holders with pins that no merge releases.
+
+## What stands in the way
+
+- **Masked values are dense.** Of `builtin`'s peer bytes, about 30 MB are steps and 24 MB uploads. Only a smaller update would bring back 24 MB.
+- **A merge's coefficients depend on all its terms,** so no group is sealed before the last one. At 1,000 clinics with `transformer`, the median clinic saved at 2.1 s and was sealed at 4.3 s.
+- **Two simultaneous faults take two timeouts,** about 1.1 s in all. Shorter timeouts cause the failovers described above.
+- **An overloaded holder still counts as stalled:** the 36 clinics above gave up 376 uploads for that reason.

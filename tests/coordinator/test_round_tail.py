@@ -117,6 +117,27 @@ def test_seal_omits_at_most_one_in_125_clinics_of_each_link_class(unfinished_ind
     assert timer.can_omit_clinics(2.11, unfinished, finished, members) == is_omitted
 
 
+@pytest.mark.parametrize(("author_count", "is_sealed"), [(100, False), (130, True)])
+def test_clinic_that_a_seal_omits_has_not_missed_the_round(author_count, is_sealed):
+    driver = Driver(RoundConfig(minimum_clinics=len(CLINICS) + author_count))
+    authors = [f"author-{index}" for index in range(author_count)]
+    driver.now = 0.0
+    for name in authors:
+        driver.connect_clinic(name, is_inbound=False)
+    RoundDriver.advance_to(driver, 3.0)
+    for name in (*CLINICS, *authors):
+        driver.send_messages(name, control.Intent(1, {} if name in CLINICS else {0: 10}, [], None))
+    for name in authors[:-1]:
+        pin = RoundDriver.declare_contribution(driver, name)
+        for holder in "bc":
+            driver.send_messages(holder, control.Held(pin, 1.0))
+    assert not driver.list_messages(control.Merge)
+    RoundDriver.advance_to(driver, 3.3)
+    assert bool(driver.list_messages(control.Merge)) == is_sealed
+    member = driver.machine.view._context.fleet.members[authors[-1]]
+    assert (member.missed_round_count, member.is_stalled) == (0, False)
+
+
 def test_clinic_that_is_slow_whenever_it_has_roles_gets_them_with_exponential_backoff():
     members = [Member(name) for name in AUTHORS]
     rounds_with_roles = []
