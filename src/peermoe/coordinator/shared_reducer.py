@@ -70,6 +70,7 @@ class SharedReducer:
         self._changed = changed
         self._layout = ModelLayout(view.state.genesis.model).shared
         self._aggregator = create_aggregator(view.state.genesis.model)
+        self._budget = view.state.genesis.model.privacy
         # The head on which the aggregator's state, such as momentum, is valid.
         self._aggregator_version = view.state.get_head(SHARED).number
         # The version on which the round's updates must be based, and their tensors.
@@ -247,8 +248,13 @@ class SharedReducer:
         def is_collected() -> bool:
             now, current = asyncio.get_running_loop().time(), view.get_round()
             pending = list(filter(is_pending, view.shared_sample))
-            awaited_count = sum(map(view.is_awaited, pending))
+            # Only a saved contribution makes a late clinic awaited again, and a private network has none.
+            awaited_count = sum(map(view.is_live if self._budget else view.is_awaited, pending))
             has_expired = timer.has_expired(now, len(view.shared_sample) - len(pending), awaited_count)
+            if self._budget:
+                # A round without a sum would spend its part of the budget too.
+                count = sum(bool(update) and not is_pending(name) for name, update in self._updates.items())
+                has_expired &= count >= self._budget.min_clinic_count
             return not (awaited_count and current) or has_expired or now >= current.seal_deadline
 
         await self._changed.wait_until(is_collected)

@@ -29,7 +29,7 @@ _INPUT_SCALE = _RESIDUAL_SCALE = _COUNT_SCALE = 128
 _MAX_GRADIENT_NORM: Final = math.sqrt(SENSITIVITY**2 - _COUNT_SCALE**2) - 1
 # The typical norms of the two parts of an input.
 _FEATURE_NORM, _TERM_NORM = 0.5, 0.85
-# With more, the gradient's sum could exceed 32 bits.
+# With more, many sums could exceed 32 bits. Below it, the bias's can; see journal/privacy-and-ehr-review.md.
 _MAX_NOTE_COUNT: Final = 2_000_000
 _LEARNING_RATE, _MOMENTUM = 0.06, 0.9
 # The learning rate falls to zero over this last share of the rounds.
