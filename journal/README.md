@@ -138,3 +138,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Why 30 clinics score less than with 0.2.2](small-network-accuracy.md)
 - [A SQL source is a CSV file that the clinic writes](sql-source.md)
 - [A key is rotated in two ledger records](key-rotation.md)
+- [A review of differential privacy, the health record's interfaces and key rotation](privacy-and-ehr-review.md)

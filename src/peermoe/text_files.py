@@ -54,8 +54,10 @@ class TextDecoder:
     def decode_bytes(self, content: bytes, is_final: bool = False) -> str:
         try:
             text: str = self._decoder.decode(content, is_final)
-        except UnicodeDecodeError as error:
-            row_number = self._line_count + error.object.count(b"\n", 0, error.start) + 1
+        except UnicodeError as error:
+            # UTF-16 without a byte-order mark raises the base class, which has no position.
+            prefix = error.object[: error.start] if isinstance(error, UnicodeDecodeError) else b""
+            row_number = self._line_count + prefix.count(b"\n") + 1
             # `from None`, because the original exception holds the file's content.
             raise InputError(
                 f"{self._source_name}, row {row_number}: the file is not valid {self._encoding}; save it as "

@@ -3,10 +3,15 @@
 import socket
 import subprocess
 
+import msgspec
 import pytest
 
+from peermoe.columns.declaration import parse_declaration
+from peermoe.config import NoteFormat
+from peermoe.data.schema import bind_columns
+from peermoe.errors import InputError
 from peermoe.protocol.answers import IgnoredField, Prediction, Predictions
-from peermoe.serving.cds_hooks import create_card
+from peermoe.serving.cds_hooks import _HookRequest, _read_record, create_card
 from tests.data.test_fhir import create_visit
 from tests.support.cluster import LocalCluster, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
@@ -36,6 +41,11 @@ def create_call(text, **prefetch):
         "context": {"userId": "Practitioner/1", "patientId": "pa", "encounterId": "a"},
         "prefetch": {"encounter": encounter, "documents": documents, "observations": None} | prefetch,
     }
+
+
+def create_outcome_bundle(severity, code):
+    outcome = {"resourceType": "OperationOutcome", "issue": [{"severity": severity, "code": code}]}
+    return {"resourceType": "Bundle", "total": 0, "entry": [{"resource": outcome}]}
 
 
 def call_hook(cluster, body):
@@ -68,11 +78,32 @@ def test_incomplete_calls_are_refused(cluster):
         create_call(TEXT, observations={"resourceType": "OperationOutcome"}),
         create_call(TEXT, observations={"resourceType": "Bundle", "link": [{"relation": "next"}]}),
         create_call(TEXT, observations={"resourceType": "Bundle", "entry": 1}),
+        create_call(TEXT, observations={"resourceType": "Bundle", "total": 1}),
+        create_call(TEXT, observations=create_outcome_bundle("error", "exception")),
+        create_call(TEXT, observations=create_outcome_bundle("warning", "too-costly")),
+        create_call(TEXT, documents=create_visit("a", "pain", 5, "text/plain; charset=utf-16")[1]),
     ):
         assert call_hook(cluster, body).status == 412
+    warned_call = create_call(TEXT, observations=create_outcome_bundle("warning", "informational"))
+    assert call_hook(cluster, warned_call).status == 200
     assert call_hook(cluster, call | {"hook": "order-sign"}).status == 400
     assert cluster.send_request(node.name, "POST", "/cds-services/other", call).status == 404
     assert send_request(node.api_url, None, "POST", "/cds-services/patient-view", call).status == 401
+
+
+def test_age_is_that_of_the_contexts_patient():
+    note_format = bind_columns(NoteFormat(), list(map(parse_declaration, ["text:text", "age:number"])))
+
+    def read_age(patient_id, **encounter_fields):
+        patient = {"resourceType": "Patient", "id": patient_id, "birthDate": "1950-01-01"}
+        encounter = create_visit("a", TEXT, 5, **encounter_fields)[0]
+        body = msgspec.convert(create_call(TEXT, patient=patient, encounter=encounter), _HookRequest)
+        return _read_record(body, note_format)["age"]
+
+    assert read_age("pa").startswith("76")
+    assert read_age("pa", subject={"reference": "urn:uuid:1"}) == read_age("pa")
+    with pytest.raises(InputError, match="patientId"):
+        read_age("other")
 
 
 def test_serve_answers_hooks(cluster, tmp_path):
@@ -102,9 +133,17 @@ def test_names_stay_text_in_a_card():
 def test_clinic_keeps_the_notes_of_an_unreachable_database(cluster, tmp_path):
     name = cluster.clinic_names[1]
     note_count = cluster.get_json(name, "/v1/status")["note_count"] - 1
+
+    def predict_probabilities():
+        response = cluster.send_request(name, "POST", "/v1/predict", {"texts": [TEXT]})
+        return response.parse_json()["predictions"][0]["probabilities"] if response.status == 200 else None
+
     with run_database(tmp_path) as url:
         move_notes_to_database(cluster, name, url)
+        probabilities = wait_until(predict_probabilities)
         execute_sql(url, "DELETE FROM visits WHERE visit_id = 1")
+        # No round follows, so only a new personal fit changes the answer.
+        wait_until(lambda: predict_probabilities() not in (probabilities, None))
         cluster.wait_for_json(name, "/v1/status", lambda status: status["note_count"] == note_count)
     (tmp_path / "ehr.sqlite").unlink(missing_ok=True)
     cluster.restart_node(name)

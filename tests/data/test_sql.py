@@ -1,7 +1,11 @@
 """The rows of a SQL query give the notes of the equivalent CSV file. The rows are synthetic."""
 
+import os
+import signal
 import time
+from contextlib import ExitStack
 
+import psycopg
 import pytest
 
 from peermoe.columns.declaration import parse_declaration
@@ -71,6 +75,7 @@ def test_insertions_corrections_and_deletions_apply(url, tmp_path, monkeypatch):
     execute_sql(url, "INSERT INTO visits VALUES (3, 'rash', 37, 5)")
     assert list(follower.poll_notes().train.label_indices) == [3, 1, 4]
     assert "".join(parsed_texts) == '"3","rash","37","5"\r\n'
+    (tmp_path / ".sql_query.csv.interrupted").write_text("cough")
     execute_sql(url, "UPDATE visits SET label = 1 WHERE visit_id = 2; DELETE FROM visits WHERE visit_id = 1")
     notes = follower.poll_notes().train
     assert (list(notes.texts), list(notes.label_indices)) == (["chest pain", "rash"], [0, 4])
@@ -99,6 +104,35 @@ def test_bad_query_is_reported_and_a_restart_keeps_the_notes(url, tmp_path, quer
         assert (snapshot.train, snapshot.problem) == (expected, "unreadable")
         assert cause in snapshot.sql_error and "cough" not in snapshot.sql_error
     assert fetch_result(NoteFormat(sql_url=url, sql_query=QUERY)) == content
+
+
+def test_infinite_dates_and_intervals_read_as_postgresql_prints_them(url):
+    query = "SELECT 'infinity'::timestamp, '2026-01-02'::date, age('2026-01-02'::date, '1980-01-02')"
+    content = fetch_result(NoteFormat(sql_url=f"{url}?options=-cDateStyle%3DGerman", sql_query=query))
+    assert content.splitlines()[1] == b'"infinity","2026-01-02","46 years"'
+
+
+def test_database_without_an_encoding_is_read_as_utf8(url):
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("CREATE DATABASE legacy ENCODING 'SQL_ASCII' TEMPLATE template0")
+    note_format = NoteFormat(sql_url=f"{url.rpartition('/')[0]}/legacy", sql_query="SELECT 'fi\u00e8vre'")
+    assert "fi\u00e8vre".encode() in fetch_result(note_format)
+
+
+@pytest.mark.timeout(60)
+def test_frozen_server_ends_the_query(url, monkeypatch):
+    monkeypatch.setattr("peermoe.data.sql._POSTGRESQL_TIMEOUT_S", 2)
+    note_format = NoteFormat(sql_url=url, sql_query="SELECT generate_series(1, 5000)")
+    with psycopg.connect(url, autocommit=True) as connection, ExitStack() as stack:
+
+        def pause_backend(*_):
+            query = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'FETCH%'"
+            for (pid,) in connection.execute(query):
+                os.kill(pid, signal.SIGSTOP)
+                stack.callback(os.kill, pid, signal.SIGCONT)
+
+        with pytest.raises(InputError, match="no result within 2 s"):
+            fetch_result(note_format, pause_backend)
 
 
 def test_error_ends_when_the_table_returns(url, tmp_path):

@@ -3,12 +3,15 @@
 import csv
 import io
 import os
+import socket
+import threading
 import time
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 from peermoe.config import NoteFormat
 from peermoe.data.notes import NoteReader
@@ -25,11 +28,33 @@ _MAX_RESULT_BYTES: Final = 512 << 20
 _READ_ONLY: Final = "SET TRANSACTION READ ONLY"
 # By dialect. SQL Server has no read-only transaction, and relies on the rollback.
 _SESSION_STATEMENTS: Final[dict[str, list[str]]] = {
-    "postgresql": [_READ_ONLY, "SET LOCAL lock_timeout = '10s'", "SET LOCAL statement_timeout = '10min'"],
+    "postgresql": [
+        _READ_ONLY,
+        "SET LOCAL lock_timeout = '10s'",
+        "SET LOCAL statement_timeout = '10min'",
+        "SET LOCAL DateStyle = ISO",
+    ],
     "sqlite": ["PRAGMA query_only = ON"],
     "mssql": [],
 }
 _POSTGRESQL_OPTIONS: Final = {"connect_timeout": "10", "keepalives_idle": "30", "keepalives_interval": "5"}
+# A `SQL_ASCII` database would otherwise return bytes.
+_POSTGRESQL_OPTIONS["client_encoding"] = "utf8"
+_POSTGRESQL_TIMEOUT_S = 900.0
+
+
+def _prepare_postgresql(stack: ExitStack, connection: Any, _: object) -> None:
+    """Ends `connection` after the timeout, because a frozen server enforces none of its own."""
+    from psycopg.types.string import TextLoader
+
+    # Python's types have no `infinity`, and count an interval's years as days.
+    for type_name in ("date", "timestamp", "timestamptz", "interval"):
+        connection.adapters.register_loader(type_name, TextLoader)
+    duplicate = stack.enter_context(socket.socket(fileno=os.dup(connection.fileno())))
+    timer = threading.Timer(_POSTGRESQL_TIMEOUT_S, duplicate.shutdown, [socket.SHUT_RDWR])
+    timer.daemon = True
+    timer.start()
+    stack.callback(timer.cancel)
 
 
 def _join_lines(value: object) -> object:
@@ -57,8 +82,12 @@ def fetch_result(note_format: NoteFormat, on_progress: ProgressCallback = ignore
     # The byte-order mark overrides the `encoding` of the other exports.
     output = io.TextIOWrapper(content := io.BytesIO(), "utf-8-sig", newline="")
     writer = csv.writer(output, quoting=csv.QUOTE_ALL)
+    started_at, is_postgresql = time.monotonic(), url.drivername == "postgresql+psycopg"
     try:
-        with sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool).connect() as connection:
+        engine, stack = sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool), ExitStack()
+        if is_postgresql:
+            sqlalchemy.event.listen(engine, "connect", partial(_prepare_postgresql, stack), insert=True)
+        with stack, engine.connect() as connection:
             for statement in _SESSION_STATEMENTS.get(connection.dialect.name, [_READ_ONLY]):
                 connection.exec_driver_sql(statement)
             connection.execution_options(no_parameters=True, yield_per=_BATCH_ROW_COUNT)
@@ -73,6 +102,8 @@ def fetch_result(note_format: NoteFormat, on_progress: ProgressCallback = ignore
                     on_progress("running sql_query", 0, 1)
     # Drivers also raise exceptions that SQLAlchemy does not wrap, such as ImportError.
     except Exception as error:
+        if is_postgresql and time.monotonic() - started_at >= _POSTGRESQL_TIMEOUT_S:
+            raise InputError(f"sql_query failed: no result within {_POSTGRESQL_TIMEOUT_S:g} s") from None
         cause = getattr(error, "orig", None) or error
         # A failed conversion quotes the value.
         has_value = isinstance(error, sqlalchemy.exc.DataError) or "with text '" in str(cause)
@@ -107,6 +138,10 @@ class SqlSource:
             query_s = time.monotonic() - started_at
             if not _has_content(self.path, content):
                 self.reader.read_content(content, on_progress)
+                # A write that a crash has interrupted leaves notes that no later deletion would reach.
+                with suppress(OSError):
+                    for temporary_file in self.path.parent.glob(f".{self.path.name}.*"):
+                        temporary_file.unlink()
                 replace_file(self.path, content)
             self.error = ""
         except InputError as error:

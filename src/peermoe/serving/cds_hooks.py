@@ -25,6 +25,7 @@ from peermoe.protocol.answers import Predictions
 _HOOKS: Final = ("patient-view", "encounter-start")
 _MAX_BODY_BYTES: Final = 4 << 20
 _MAX_SUMMARY_LENGTH: Final = 139
+_INCOMPLETE_CODES: Final = ("incomplete", "timeout", "too-costly")
 
 
 class _HookContext(msgspec.Struct, rename="camel"):
@@ -40,12 +41,37 @@ class _HookRequest(msgspec.Struct, rename="camel"):
 
 
 class _SearchEntry(msgspec.Struct):
-    resource: msgspec.Raw
+    resource: dict[str, Any]
 
 
 class _SearchBundle(msgspec.Struct):
     entry: list[_SearchEntry] = []
     link: list[dict[str, Any]] = []
+    total: int = 0
+
+
+class _Issue(msgspec.Struct):
+    severity: str = ""
+    code: str = ""
+
+
+def _read_bundle(key: str, value: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return the results of a search. Raises InputError unless it is complete."""
+    try:
+        bundle = msgspec.convert(value, _SearchBundle)
+        resources, issues = [], list[_Issue]()
+        for entry in bundle.entry:
+            if entry.resource.get("resourceType") == "OperationOutcome":
+                issues += msgspec.convert(entry.resource.get("issue", []), list[_Issue])
+            else:
+                resources.append(entry.resource)
+    except msgspec.ValidationError as error:
+        raise InputError(f"prefetch[{key!r}] is no valid bundle: {error}") from None
+    if bundle.total > len(resources) or any(link.get("relation") == "next" for link in bundle.link):
+        raise InputError(f"prefetch[{key!r}] has a next page or fewer entries than its total; expected all")
+    if any(item.severity in ("error", "fatal") or item.code in _INCOMPLETE_CODES for item in issues):
+        raise InputError(f"prefetch[{key!r}] has an OperationOutcome of a failed or incomplete search")
+    return resources
 
 
 def _list_sources(note_format: NoteFormat) -> list[str]:
@@ -69,28 +95,23 @@ def _create_templates(sources: list[str]) -> dict[str, str]:
 def _read_record(body: _HookRequest, note_format: NoteFormat) -> dict[str, str]:
     """Raises InputError unless the prefetched resources are complete, since a part may get another label."""
     sources, lines = _list_sources(note_format), list[bytes]()
-    for key in _create_templates(sources):
+    for key in (templates := _create_templates(sources)):
         value = body.prefetch.get(key) or {}
         if key not in body.prefetch or value.get("resourceType") == "OperationOutcome":
             raise InputError(f"prefetch lacks the key {key!r}; this service does not query fhirServer")
         if value.get("resourceType") == "Bundle":
-            try:
-                bundle = msgspec.json.decode(msgspec.json.encode(value), type=_SearchBundle)
-            except msgspec.ValidationError as error:
-                raise InputError(f"prefetch[{key!r}] is no valid bundle: {error}") from None
-            if any(link.get("relation") == "next" for link in bundle.link):
-                raise InputError(f"prefetch[{key!r}] has a next page; expected all results")
-            lines += [bytes(entry.resource) for entry in bundle.entry]
+            lines += map(msgspec.json.encode, _read_bundle(key, value))
         elif value:
             lines.append(msgspec.json.encode(value))
     resources = {item.key: item for line in lines for item in parse_resources(line, 0, set(sources))}
     encounter = resources.get(f"Encounter/{body.context.encounter_id}")
-    if not (
-        encounter and encounter.values and encounter.parent in ("", f"Patient/{body.context.patient_id}")
-    ):
+    patient_key = f"Patient/{body.context.patient_id}"
+    if "patient" in templates and body.prefetch["patient"] and patient_key not in resources:
+        raise InputError("prefetch['patient'] is not the Patient with the context's patientId")
+    if not (encounter and encounter.values and encounter.parent in ("", patient_key)):
         raise InputError("prefetch has no valid Encounter with the context's encounterId and patientId")
     children = [item for item in resources.values() if item.parent == encounter.key]
-    related = list_related_resources(encounter, resources, children)
+    related = list_related_resources(encounter._replace(parent=patient_key), resources, children)
     cells = select_cells(get_declarations(note_format), map_columns(note_format)[1:], related, encounter)
     return dict(zip(note_format.text_columns, cells, strict=True))
 
