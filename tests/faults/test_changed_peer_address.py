@@ -9,7 +9,8 @@ from peermoe.data.links import Link, write_links
 from tests.support.cluster import LocalCluster
 from tests.support.rounds import run_round
 
-MODEL_OPTIONS = "expert_count=16", "used_expert_count=4", "experts_per_round=1"
+# All clinics train one expert. Otherwise none has enough authors for a masked batch.
+MODEL_OPTIONS = "expert_count=16", "used_expert_count=4", "experts_per_round=1", "hot_clinic_fraction=1"
 
 
 @pytest.mark.long_fault
@@ -25,6 +26,7 @@ def test_isolated_clinic_becomes_a_holder_at_its_new_address(tmp_path):
         cluster.wait_for_round(1)
         run_round(cluster, 2)
         cluster.wait_for_ready(isolated_name)
+        assert any(isolated_name in record.get("holders", ()) for record in cluster.read_ledger())
         cluster.partition_node(isolated_name, "peers")
         run_round(cluster, 3)
         time.sleep(20)
