@@ -43,16 +43,18 @@ Unless a row says otherwise, it is one run on a shared 32-core AMD EPYC machine 
 
 ## Results
 
-The first three rows are from the bench box (AMD EPYC Milan), at 76f77301, with three benchmarks at once on separate cores. The others are single runs on the shared machine.
+From the bench box (AMD EPYC), with three benchmarks at once on separate cores: bb86ae19, and 76f77301 for 100 clinics. A range covers three runs; another figure is one run.
+The frozen coordinator's costs are from the shared machine. On the box, the takeovers took 2.1 and 6.0 s, and those rounds 6.8 and 16.9 s.
 
 | Measurement | Before | After | Target |
 |---|---|---|---|
-| CPU-seconds a round, 1,200 clinics | About 3.8 (shared machine) | 3.2 to 3.6 | 0.8: missed |
-| The same, 1,000 clinics with `--deployed` | 7.6 (one run) | 4.3 to 4.9 | 0.8: missed |
+| CPU-seconds a round, 1,200 clinics | About 3.8 (shared machine) | 2.8 to 3.8 | 0.8: missed |
+| The same, 1,000 clinics with `--deployed` | 7.6 | 3.7 to 4.6 | 0.8: missed |
 | The same, 100 clinics | 0.85 to 0.88 | 0.77 to 0.92 | |
 | A frozen coordinator's cost, 1,200 clinics | | 2.4 s | 4 s: met |
 | The same, 5,000 clinics | 32 s | 7.4 s | 8 s: met |
-| A round, 12,000 clinics | | Not measured; 5,000 take 13 to 16 s | 6 s: missed |
+| A round, 12,000 clinics | | 30 s | 6 s: missed |
+| Reconnection, 12,000 clinics | | 35 s, of which 16 until the ledger is recovered | 20 s: missed |
 
 ## The fixed cost at 100 clinics
 
