@@ -123,3 +123,25 @@ The abbreviations and a dozen everyday words were added after reading the traini
 **Limits that remain.** No rule can remove `stone` from `with stone` as a surname and keep it as a finding: the two notes have the same bytes. And any table of fixed size gives some unknown words
 a trained bucket. An exact count for each vocabulary word would add 139,000 masked values to every shared update, about twice its size, and cannot exist with `--vocabulary none`,
 where nonsense gets through.
+
+## The thresholds of `ignored` in 0.4.0
+
+| `reason` | Meaning | May hide a finding |
+|---|---|---|
+| `name_or_identifier` | [Removed](../docs/privacy.md#the-closed-vocabulary) as a name, number, date or address. It is not quoted. | In a [category](../docs/columns.md), if it includes an emergency term or may include an attached finding (`syncope.nhs.uk`), or if all of its words are seldom names (`Pt Found Down`) |
+| `unknown_words: WORD ...` | Outside the vocabulary, not corrected, and not marked as a name by their context. | From 6 letters and a third of a clause, or 4 letters and a quarter of the text. Always in a category, or if other clinics have trained the word. A misspelt everyday word does not count. |
+| `untrained_words: WORD ...` | Affirmed [emergency terms](../src/peermoe/model/emergency_list.py), such as `anaphylaxis`, `DKA` or `no pulse`, that fewer than 4 training notes have; with acuity labels, also too few to tell from hash collisions. | Yes |
+| | Untrained rare or derived words that make up a third of a clause. The neural model leaves these to its encoder. | Yes |
+| | A plainly reported word, such as `syncope`, that the training notes have almost only in [uncertain denials](../docs/model.md), such as `no daytime syncope`. | Yes |
+| | Other affirmed clinical terms of 6 or more letters that the model has never trained. Hash collisions hide some. The neural model leaves these to its encoder. | Only in a network of several thousand notes, where under 1% of them are expected to have one |
+| | A category, or a flag such as `true`, `Yes`, `X` or `1`, that the training notes lack, or spell differently, in that column. `No` counts only where most notes affirm the column. A column of free text, such as `comments` or `history`, has no categories. | Yes |
+| `ambiguous_negation: WORD ...` | The author may have meant these words as denied or as reported, and [the label depends on which](../docs/model.md). If the denial is not urgent, acuity 1 and 2 are withheld too. | Yes |
+| `unreadable_value`, `implausible_value`, `incompatible_unit` | A [cell](../docs/columns.md) without a usable measurement, or a critical number in the free text that may be this column's. | Yes |
+| `untrained_value` | A critical or very abnormal measurement in a range that fewer than 4 training notes have, or too few to tell from hash collisions. | Yes |
+| `unfitted_column` | Too few clinics record the column. | No |
+
+## Unfamiliar text in 0.4.0
+
+**Abstention.** The term frequencies show which words the network's notes use. A text is `unfamiliar_text` if its share of unknown words is a
+hundred times likelier for a foreign text than for one of those notes. Where notes are long, a text without any known word is too. Where they
+are short complaints, two or three new words still get an answer. [api.md](../docs/api.md) lists the other reasons to abstain.

@@ -45,3 +45,19 @@ make the gap depend on the coordinator's migration. So only the witnesses' clini
 after the coordinator. Training is paused, so that it finds the heads on its own disk and needs no holder that still speaks the old protocol.
 
 In `test_upgrade_order.py` (five clinics, one run) the eight restarts stopped predictions for 0.8 to 5.9 s.
+
+## A release's files in 0.4.0
+
+A clinic's `state/releases` holds the weights of the served and the last evaluated release, and a third during a switch. It keeps the personal parts of every release
+that it has evaluated or served, for as long as that release exists; a later release of the same name gets its own. Its experts are cached in a further quarter of `expert_memory_mb`.
+
+| Fault | Result |
+|---|---|
+| Damaged or lost weights | They are fetched again. Requests that need them get 503 meanwhile. |
+| One of the two copies of the personal parts is damaged | The other is used. |
+| The served release's files are lost while the clinic runs | Every 10 s it restores the personal parts from memory, and verifies one expert. |
+| Both copies are lost, as with the disk | The clinic fits them again, and serves them only if they match the digest in the ledger, as they do if its notes, software and processor are unchanged. |
+| They do not match | `approved` answers 503 `approval_lost`, and `status` names the clinic. Restore missing exports, or `state/releases` from a backup, or approve a new fit with `peermoe promote RELEASE --clinic NAME`. |
+
+Personal parts never leave their clinic, so only its own backup has them. A new fit gives other answers, so it needs an operator's approval and gets a
+new version. `latest` answers meanwhile.

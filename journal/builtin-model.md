@@ -79,3 +79,54 @@ by then; neither influenced a setting.
 `routed_expert_count` was removed with the other unused options, and then restored: a stored top-2 network would have predicted differently, and the
 first release's own example sets it. A note now reads its second expert but trains only the first, which needs no second design matrix. With 24 clinics under
 `conflict`, after 20 rounds on one seed, top-2 scores 70.2% and top-1 70.4%.
+
+## The rules in 0.4.0
+
+| Part | What it is | Merged by | Size with 5 labels |
+|---|---|---|---|
+| Shared parts | A linear layer over hashed terms, the gate, and the frequencies of terms | The coordinator, from masked sums over up to 256 sampled clinics | 271 KB |
+| Expert 0, general | A linear layer that every note reads | All clinics, between peers | 61 KB |
+| Experts 1 to 63, routed | The same; a note reads the one that the gate picks | Each expert's cohorts, between peers | 61 KB each |
+| Personal offsets | One logit offset for the clinic and one for each expert | Never sent | 1 KB |
+| Personal terms | A weight for each term that only one of the clinic's notes has, and for each term within a routed expert's notes; with ordered labels, up to `max_training_note_count` notes at the clinic and 10,000 in the network | Never sent | 262 KB |
+
+The linear layers grow with the label count. `--expert-size`, from 4 KB to 256 MiB, sets the experts' number of hash buckets. Under `lowrank`
+a round trains at most 8,192 combinations of the general expert's buckets and 4,096 of a routed one's, so a larger size gains nothing. For large experts with dense weights, use `--model neural`.
+
+**Terms** are words, four-byte stems, bigrams of stems, and numbers. A number in the text is binned on three logarithmic scales
+together with the word before it (`HR 120`), and once with the word after it (`3 days`). Negated words
+are separate terms. Words are split at spaces and ASCII punctuation. A number in a structured column has one term for each of 11
+network-wide quantiles between it and the median. For a vital sign, fixed clinical thresholds replace the quantiles in the abnormal
+range, and all critical values share one more term. Quantiles are fitted once three clinics record the column, from those on the scale of the
+median clinic. They are refitted when most clinics' medians leave their central 80%, which is checked in every fourth round.
+
+**The gate** routes by topic. In the first round each clinic sums, for every word, a sketch of the *other* phrases of the notes that contain
+it. Synonyms get similar vectors and boilerplate gets none. A note's vector is the sum of its words', and it goes to the nearest of 63
+prototypes, which federated k-means refines for three more rounds. Until the gate exists, notes read only the general expert.
+
+| When | The gate |
+|---|---|
+| Words that were rare become common: together 0.5% of the sampled notes | Gives each new topic the least used expert, two rounds later. Other notes keep their routes. A network created by the first 0.1.0 release does not do this. |
+| The sampled clinics hold four times as many notes as when it was fitted | Is fitted again. |
+
+1. **Select** the general expert and up to seven routed ones with at least five notes each. Experts take turns, and those of which this clinic
+   holds a large share come up more often. An expert's example count is scaled up for the rounds that it skips.
+2. **Train** the shared layer and the selected experts together, with three conjugate-gradient steps on at most 1,500 notes. There is no
+   learning rate to tune. Steps shrink to 30% between rounds 16 and 36, and grow again for a new topic.
+3. **Personalise** after the merges, and after a restart or a rollback. With ordered labels, the offsets can shift single topics by whole levels. They stay zero
+   unless they explain the clinic's labels clearly better. If the [latest notes](../docs/data.md#visit-dates) are
+   labelled differently from the earlier ones, the offsets and the matching follow those alone. **Without a date column, append new notes**.
+   An export that is sorted by label or complaint is recognised and read as having no order.
+
+With masks, an expert is trained only in a round in which [enough clinics select it](../docs/protocol.md#few-authors). Its other notes still train the shared layer,
+the general expert and the personal parts. A clinic that must complete another's batch trains the expert on five notes, even if fewer are routed to it.
+The rule costs up to 0.3 points with 200 clinics, and about one with 8 to 60.
+
+Training regularises itself:
+
+| Mechanism | How |
+|---|---|
+| Weight decay | Follows the model's overconfidence on validation notes, which train nothing. They are 2% of the notes; for the first 16 rounds a small network sets aside up to 20%. Afterwards, a strong decay weakens as notes arrive. |
+| Relevance | A term with a large weight gets less decay, and one near zero more. This applies to ordered labels, and fades out when they are noisy. |
+| Label order | If terms act monotonically on the label index, as they do for acuity, other effects are suppressed. **List ordered labels in their order** in `--labels`. |
+| Broken labels | A clinic whose labels look random, reversed or constant reports 3% of its example counts. |

@@ -43,8 +43,8 @@ Unless a row says otherwise, it is one run on a shared 32-core AMD EPYC machine 
 
 ## Results
 
-From the bench box (AMD EPYC), with three benchmarks at once on separate cores: bb86ae19, and 76f77301 for 100 clinics. A range covers three runs; another figure is one run.
-The frozen coordinator's costs are from the shared machine. On the box, the takeovers took 2.1 and 6.0 s, and those rounds 6.8 and 16.9 s.
+From a dedicated machine (AMD EPYC), with three benchmarks at once on separate cores: bb86ae19, and 76f77301 for 100 clinics. A range covers three runs; another figure is one run.
+The frozen coordinator's costs are from a shared machine. On the dedicated one, the takeovers took 2.1 and 6.0 s, and those rounds 6.8 and 16.9 s.
 
 | Measurement | Before | After | Target |
 |---|---|---|---|

@@ -90,3 +90,89 @@ Measured on release 0.1.0, which had one variant, with `--ledger 10000 --system 
 |---|---|---|---|---|
 | Ledger | 10,000 | 0 | 72 s | 59,064 batches and 8,234 snapshots committed, 72,822 coordinator starts, 17,752 witness disk losses, 81,054 resets, 3,937 compacted segments |
 | System | 300 | 0 | 142 s | 1.25 virtual hours, 2,228 rounds, 18,122 saves, 502 crashes, 135 disk losses, 287 pauses, 246 partitions, 65 takeovers, 367 splits, 77 requests to roll back to a round, 51 restored releases, 68 revocations |
+
+## Variants and faults in 0.4.0
+
+| | Ledger | System |
+|---|---|---|
+| Real code | `Recovery`, `Replication`, `Witness`, `BatchLog`, `LedgerState` | `CoordinatorService` and `ClinicNode` with everything below them: sessions, ledger driver, archive, framing, leases, blob store, codec, reducer |
+| Size | 3 or 5 witnesses, up to 2 coordinators at once | 5 to 7 clinics, 3 or 5 witnesses, a coordinator and a standby, 2 experts |
+| Length | 50 to 700 steps in any order, without a clock | 6 to 16 virtual seconds of faults, one round a second, then up to 120 s to settle |
+| Network | a reset loses a request or its reply; the request may still arrive later, after its resend | ordered streams with heavy-tailed delays; resets that lose the bytes in flight and are noticed late; one-way and two-way partitions |
+| Nodes | crashes, rival coordinators, unreachable witnesses | pauses, crashes of one clinic or all, a standby that takes over |
+| Disks | an empty or old disk on a coordinator or on a minority of the witnesses; damaged segments | the same on any node; a crash loses uncommitted transactions |
+| Operations | snapshots, paged reads and appends, history backfill, compaction | splits, moves, releases, rollbacks, a revocation, reads of `under_replicated_count`, and repeated, stale, forked and unknown contributions |
+
+In a system schedule each node is an event loop of its own. Its sockets and TLS, worker threads, files, clocks, random bytes,
+matcher and aggregator are constructor arguments (`tests/deterministic/substitutes.py`). Only a mutation changes the product's
+behaviour: `observer.py` watches the injected disks, the committed batches, the messages and the log, and `privacy.py` traces seeds and masks. Most faults follow
+a protocol step by a few milliseconds, and prefer the clinic that took it.
+
+Each system seed runs in seven variants, or in those that `--variants` names. Most mutations and the actions for P3 and failover default to `dense`.
+
+| Variant | Experts | Reads of served weights |
+|---|---|---|
+| `lowrank` | 256 x 256 weights in the default encoding; trainers' updates and their steps are factors | at random times, so that some steps stay unapplied |
+| `dense` | 70 weights in `int4` or `float32` | the same |
+| `lowrank-read`, `dense-read` | as above | also of every version, as soon as a clinic offers it |
+| `masked`, `masked-lowrank` | the two sizes, with masks | at random times |
+| `masked-small` | 70 masked weights, in a network of three or four clinics | the same |
+
+A domain schedule is a system schedule with 6 or 9 clinics in three domains. It adds witnesses among other faults, and then destroys whole domains, with their coordinators.
+After the last loss, rounds must close while that domain stays away.
+
+### The fault model
+
+One clinic or witness at a time is without its data. The next disk loss or revocation waits until that node
+has rejoined, its witness has caught up, and every retained version and unmerged contribution has two holders again. In
+ledger schedules it also waits for `ACKNOWLEDGEMENT_LIFETIME_S` (10 s) after that. A coordinator may lose
+its disk at any time, and any number of nodes may crash or pause at once. A minority of the witnesses may lose their logs
+together, if at most one of those is old rather than empty.
+
+Six actions run only when `--faults` names them, because other faults would break their rules. `loop_coordinator_crashes`,
+`loop_clinic_crashes`, `loop_all_crashes` and `reset_peers_and_retry` use an allowance of 100 kB a clinic. `fail_active_coordinator` and
+`partition_one_way` start from a healthy network with a standby.
+
+## The sweep of 5e54c9a, and the mutations
+
+From `python -m benchmarks.schedules --ledger 10000 --system 50`. The figures from here on are [as of 5e54c9a](../docs/performance.md#commits).
+
+| Kind | Schedules | Violations | Events |
+|---|---|---|---|
+| Ledger | 10,000 | 0 | 63,473 batches and 9,185 snapshots committed, 72,822 coordinator starts, 19,261 witness disk losses, 82,406 resets, 4,480 compacted segments |
+| System | 50, each in four variants | 0 | 50 virtual minutes, 1,650 rounds, 13,498 saves, 410 crashes, 88 disk losses, 198 pauses, 204 partitions, 64 takeovers, 258 splits, 26 requests to roll back to a round, 6 restored releases, 36 revocations |
+
+Each deliberate bug in `tests/deterministic/mutations.py` must violate an invariant, and the last command detects all of those below. To save
+time, the longest searches first try their seed in `EXPOSING_SEEDS`.
+
+| Mutation | Violation |
+|---|---|
+| `majority-promise`: recovery needs only a plain majority | an acknowledged record changed |
+| `minority-commit`: a commit needs one witness fewer | the same |
+| `no-fencing`: a witness accepts a lower epoch | the same |
+| `longest-log-wins`: recovery ignores a log's last epoch | liveness |
+| `empty-witness-votes` | an acknowledged record changed |
+| `no-request-limit`: writes cost no tokens | P3 |
+| `no-redial-limit`: a handshake waits for no tokens | P3 |
+| `restart-renews-allowance` | P3 |
+| `no-lease`: witnesses report no holder | failover |
+| `lease-never-lapses` | failover |
+| `no-parent-check`: a merge commits after a rollback overtook it | P4 |
+| `accepted-fork`: a base's digest is not compared | P4 |
+| `false-refusal`: a valid contribution is refused, and its repeat is saved | P4 |
+| `one-holder`: a save after one report | P1 |
+| `early-release`: an unmerged contribution is released | P1 |
+| `reports-survive-restart`: a wiped holder's reports still count | P1 |
+| `double-merge`: a merged contribution stays pending | P2 |
+| `delta-per-clinic`: a delta counts again at another clinic | P2 |
+| `lease-is-confirmation`: a count of 0 relies on leases | repair |
+| `only-heads-repaired`: earlier versions are ignored | repair |
+| `release-not-pinned`: a released version's pins are released | P1 |
+| `rollback-skips-unchanged`: an unchanged lineage keeps its contributions | rollback |
+| `momentum-survives-rollback` | rollback |
+| `no-step-remainder`: a step's rounding error is dropped | the weights differ from the sum |
+| `remainder-added-twice` (`lowrank`) | P2 |
+| `rollback-forgets-remainders` (`lowrank`) | P1 |
+| `batch-of-two`; `seal-forgotten`: a new coordinator seals again; `authorised-before-commit` | P5 |
+| `subset-opened`: a batch is also opened without one term; `unblinded-answers` | P5 |
+| `second-key-share`: repair sends a clinic another share than its own | P5 |

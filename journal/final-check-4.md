@@ -109,3 +109,19 @@ Each variant had four runs, and was kept only if all passed. None was tried agai
 - The meter's [unexplained error at a takeover](byte-meter.md) is within the tolerance of most epochs at these sizes, so this result does not rule it out.
 - Postponed handshakes met only certificates that were seconds or minutes old, which shortens the waits.
 - The [third check's gaps](final-check-3.md#not-covered) remain, among them the neural model, 20 MB experts and shaped links under load.
+
+## The two runs side by side
+
+These runs predate masks and failure domains. Each had 300 s of faults on AMD EPYC virtual machines, with five power losses (one of all machines) and three partitions between machines.
+[The journal](final-check-4.md) has the details.
+
+| | Defaults | Low-rank steps |
+|---|---|---|
+| [Commit](../docs/performance.md#commits) | 5e54c9a | c8c40e9, an earlier development commit |
+| Options of `run` | `--seed 4` | `--seed 6 --clinics 400 --model synthetic --expert-size 512KB --model-option row_count=256` |
+| Clinics; machines under faults | 1,000; 14 | 400; 8 |
+| Rounds closed; epochs; clinics' disks lost | 21; 11; 7 | 20; 16; 7 |
+| Contributions merged once | 120,587 | 64,692 |
+| Most server bytes in a round, as sampled; allowed | 161 MB; 841 MB | 39 MB; 2,622 MB |
+| Longest round | 105 s, with two power losses of all clinics | 43 s |
+| Violations found by `peermoe check`, `peermoe audit` and the outside byte count | 0 | 0 |

@@ -40,3 +40,60 @@ The history stores the 2,048 slot elements of each version, not the weights, so 
 | After a 1.6 s partition of the coordinator nothing committed again, with all five witnesses connected. | A batch whose acknowledgement was lost was neither counted nor resent after the reconnect. |
 | The coordinator's memory grew by 35 kB a round, and one holder had 15,449 pins on 985 blobs. | Every merge of a single contribution has the same all-zero remainder, and a pin was kept while any head had its digest. With duplicates released, the coordinator levels off at 79 MB. |
 | At 1,000 clinics a lineage with 490 contributors merged nothing for five rounds, and then everything. | One holder of its head had been restarted by the fault schedule, and the other was probably paused. No promise was broken. |
+
+## Clients and tracers in 0.4.0
+
+| Client | Does |
+|---|---|
+| Readers | Read versions, weights and predictions from random clinics, with and without `min_version`. A prediction without it uses the clinic's default channel. |
+| Recovery readers | Poll each clinic that stopped answering, to see its first responses after a restart. |
+| Contributors | Submit tracers on served, old, unknown and forked bases, replay and contradict saved ones, send NaN, send some twice at once, and retry after a 503 or a timeout until the answer is definite. |
+| Observers | Follow and reread the ledger, fetch each new version of the traced experts, list holders' blobs, and sample the byte counters. |
+
+A tracer is ±0.109 with random signs on 128 consecutive weights, in one of 16 such slots, and zero elsewhere. It covers two
+whole quantisation blocks and encodes exactly. Beside trainers it is halved until its norm is at most their median, so that
+it is not clipped as an outlier. With `--count-bytes`, the tracers of half the traced experts also have faint noise outside the
+slots, so that no encoding makes them small. The checker subtracts coefficient x tracer, with the ledger's coefficients,
+from the change between two served versions.
+
+- If only tracers were merged, every remaining element must lie within the
+  [encoding's bound](../docs/protocol.md#encodings-and-their-error).
+- If trainers contributed too, the remainder must be uncorrelated with each tracer's signs, refused tracers included. The
+  threshold is seven standard deviations plus the encoding's bound.
+
+## Injected bugs and the soak as of 5e54c9a
+
+`python -m benchmarks.faults.bugs --output DIRECTORY` (root) patches one bug at a time into the nodes through a `sitecustomize`
+module, and runs 8 clinics for 15 s. The four workloads are tracers alone under `lowrank` and under `float32`, synthetic trainers with
+low-rank deltas, and the default model's training. Without a bug, none has a violation.
+
+| Bug | Workloads | Reported as |
+|---|---|---|
+| All roots add one contribution in 16 twice | All | `tracer_count` |
+| All roots leave out one contribution in 16 | All | `tracer_count` |
+| A restarted clinic serves from its old disk | `lowrank` tracers, default model | `went_backwards` |
+| The second holder reports a contribution but does not keep it | `lowrank` tracers | `not_held` |
+| The ledger ignores the base's digest | `lowrank` tracers | `accepted_fork` |
+| Authors also upload contributions to the coordinator, within the allowance | `lowrank` and `float32` tracers | `expert_bytes_on_server` |
+
+`python -m benchmarks.faults.training --output DIRECTORY` does the same with 10 traced trainers, a split, snapshots and a rollback.
+
+| Bug | Reported as |
+|---|---|
+| All roots add one contribution in 16 twice, or leave it out | `trainer_count`, `training_mismatch` |
+| A split or a rollback forgets the remainder | `remainder_dropped` |
+
+`python -m benchmarks.faults.soak --output DIRECTORY` runs 12 clinics with synthetic 64 KB experts for 500 rounds, with a
+pause and a crash every 10 rounds and a wipe every 50. Memory and descriptors are those of processes that never restart.
+The table has medians by rounds, from one run of c4dc65b on four cores of a busy machine. The checker then read the whole ledger, and found no violation.
+
+| | 1-100 | 101-200 | 201-300 | 301-400 | 401-500 |
+|---|---|---|---|---|---|
+| Coordinator RSS, MB | 96.9 | 98.5 | 98.8 | 99.5 | 99.6 |
+| Largest clinic RSS, MB | 131.3 | 134.5 | 135.8 | 136.7 | 137.6 |
+| Descriptors: coordinator / busiest clinic | 40 / 45 | 40 / 45 | 40 / 45 | 40 / 45 | 40 / 44 |
+| Blob stores of all clinics, with their SQLite files, MB | 150.9 | 153.1 | 149.2 | 150.8 | 151.2 |
+| Ledger on the coordinator, MB | 5.7 | 9.2 | 12.6 | 16.3 | 19.7 |
+
+The limit is 3% growth from the middle window to the last. In three runs, the largest clinic grew by at most 1.3%, and the blob stores by 2.4%.
+The ledger itself is never trimmed; [deployment.md](../docs/deployment.md#disk-size) has its growth.

@@ -45,3 +45,8 @@ The gap is thus mostly a delay. A basis that all authors share before they train
 |---|---|
 | A recruit sent zeros | The module routed no note to the expert. It now trains in the position of the busiest expert, on five of that one's notes. A clinic without such notes sends nothing. |
 | Honest clinics were `repeatedly_clipped` | With Adam, 16, 108 and 543 examples gave norms of 4.0, 9.2 and 18.9, and SGD's grew a little less: about the root of the count. They are still clipped, but that much is not reported. |
+
+## A PyTorch clinic's memory and downloads
+
+The PyTorch clinic takes 21 s to start, with a peak of 1.73 GB, which **misses** the target of 1.5 GB because `create_module` builds every expert. It has 0.87 GB of anonymous memory after a round.
+It downloads 0.34 MB for each merged expert, so at most 22 MB a round. A package has 10 MB for an expert's first five merges, then about 5.9 MB, and 7.1 MB after 1,000; more if its changes are small beside its weights.

@@ -39,3 +39,14 @@ train, and nothing waits. Encoding one holds the event loop for 0.02 s.
 
 **Start-up.** Only the tail is checked. Each snapshot triggers the check of eight segments; a damaged one becomes missing
 history, and any other damage empties the witness, which is safe now that an [empty one does not vote](empty-witnesses.md).
+
+## The ledger benchmark as of 5e54c9a
+
+`python -m benchmarks.ledger` commits 40 rounds of 1,200 clinics, with 8 contributions each, without a network. The ledger's growth in
+[deployment.md](../docs/deployment.md#disk-size) is scaled from it. These times are from one run, on a busy 32-vCPU AMD EPYC VM.
+
+| | Measured |
+|---|---|
+| The coordinator's commit path: encoding, snapshots and its own copy | 0.29 CPU-s a round; at most 0.03 s in one commit |
+| A witness's compaction | 0.44 CPU-s a round |
+| Opening the ledger after 10 and after 40 rounds | Witness 0.03 and 0.03 s; coordinator 0.15 and 0.23 s |

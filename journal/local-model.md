@@ -58,3 +58,50 @@ because a rural downlink needs 3.7 s of every round for their steps.
 
 A rural clinic that was paused for 60 s has 12 rounds of steps to fetch beside the new ones: 140 MB, and 25 s or more at 25 Mbps.
 Under `int4` at 20 MB a round's steps take that link 54 s, so back-to-back rounds leave it behind for good.
+
+## Memory, files and exports in 0.4.0
+
+`expert_memory_mb` in `clinic.toml` (default 170) limits the packages and weights in memory. A model is small if all its dense experts fit in
+a tenth of it. A package is compact if one for every expert fits in three quarters: 2 MB with 64 experts.
+
+| | Small model | Compact package | Larger package |
+|---|---|---|---|
+| In memory | Every expert | The package | Cached |
+| Dense weights | In memory | Cached | Cached |
+| Written | One changed expert every 2.5 s; all every 7.5 s, within 5 s of the last change, and at exit | The same if it is downloaded whole and has up to 512 KiB. Otherwise each step, and the package after 6 changes of its snapshot. | Each step and such packages; each version under a dense encoding |
+
+The cache takes the remaining memory. The experts that the next round trains are loaded when a round closes, and evicted last. A reader
+keeps its versions but none of their weights, so a bundle that is behind, a training job, a large request and an export all stay within the limit. A custom model whose experts
+exceed it should read them expert by expert, not note by note: each cache miss costs about 35 ms at 20 MB.
+
+A neural expert of 2 MiB or more is materialised only for an export or `/weights`. Training and prediction multiply its initial hidden
+layer's 8-bit codes in integer arithmetic, and add the package's factors. Their results equal those of the dense weights up to float32 rounding. This needs seeded initial weights,
+and a hidden layer that has had no API contribution.
+
+The files are in `checkpoints/` in the state directory. They are a cache: they are not fsynced, are verified on every read, and
+may be deleted while the clinic is stopped. They take about two packages of each expert, and up to four where cohorts have split. An inbound
+clinic also keeps each expert's last 16 steps, up to the package's size, for peers that have fallen behind. `disk_limit_mb` does not cover them. Seeded initial
+weights have no file.
+
+Readers never wait for a write. The files never use the last 32 MiB of the disk, and are deleted when a blob needs their space. The clinic then reports `disk_full` and keeps
+those packages in memory, beyond `expert_memory_mb`. A damaged file is reported as `corrupt_blob`: its expert gets 503 until it has been
+downloaded again, and the other experts are verified.
+
+`peermoe export` writes the versions that are committed when it starts, or newer ones, and starts again if a rollback overlaps it. It asks the coordinator for them, and fails with
+`catching_up` if no peer delivers one, or if the clinic has not fitted them after 30 s. A shared export takes each expert from its largest cohort, and says so on stderr and in `X-Cohort-Sizes` if absent clinics could make another larger. If the coordinator does not answer within 2 s,
+the export has the clinic's own cohorts at their last known versions, and says so: on stderr, and in the API's `X-Own-Cohorts` header.
+
+An export has a BLAKE3 digest of each tensor, and one of its metadata and shapes. `serve`, `predict`, `evaluate` and `init --from-export`
+verify the whole file, and refuse a damaged one. An export of release 0.1.0 has no digests, so only its size, its shapes and, for a packaged model,
+the finiteness of its weights are checked.
+
+`export --offline` reads the state directory and changes nothing in it, so it also works on a clinic that is stopped, or restarted while cut off.
+It includes the personal parts, prints the versions, and refuses a damaged expert by name. The clinic must have caught up once.
+It refuses weights that the clinic knows to be rolled back, after up to 10 s for the restored ones, and does not fall back to `latest` if the promoted release is lost.
+After a rollback on a full disk, it refuses `latest` until the clinic has stored the restored weights.
+
+A clinic records its versions in `served/` in the state directory before it answers with them. At the clinic's own address, `serve --config` refuses a file with
+a lower version, and an unapproved one if the clinic has a promoted release. After a crash within seconds of a merge, that can be the clinic's own offline export; then use another address.
+It also refuses a file that is behind an earlier `serve` at that address, until the clinic has served a new version. After a disk loss it creates `served/` for the clinic's user, so run it as that user or as root.
+An export of the unchanged approved model stays valid when a promotion for another clinic raises its version.
+The record is not fsynced, and is skipped while the disk is full or hangs. If it is damaged, `serve` refuses every file until you delete it; one that a power failure left empty counts as missing.

@@ -65,3 +65,20 @@ one log-likelihood per group, summed over at least three such notes. That places
 
 **Cost.** Searching the groups among the 300 clinics with the most notes took a refit of 1,200 from 0.71-0.80 s to 0.25-0.32 s of CPU, with the same number of splits,
 on synthetic signatures and a loaded machine.
+
+## The procedure in 0.4.0
+
+Every clinic starts on each expert's root lineage. From round 6, in one round of four:
+
+1. Each clinic reports, for each expert with at least three notes, the count and the mean error of the shared layer and the general expert
+   (the *residual*). For all its other notes together, it reports how well each group of the previous fit explains them.
+2. The coordinator fits one Gaussian mixture over all experts at once, with up to eight groups, and adds a group only if it
+   predicts left-out clinics clearly better. Once a lineage is 40 rounds old, less evidence suffices.
+3. For each expert, groups that do not differ significantly share a lineage. The ledger is brought to that state by splits
+   and moves, which also places new clinics and rejoins cohorts that no longer differ. The general expert is not split.
+4. Three rounds later, up to twelve members of a new lineage score its head and the root's on held-out notes. A lineage
+   that does not gain is rejoined, and its members stay on the root for 48 rounds. One with fewer than 20 held-out notes
+   cannot be judged and stays.
+
+The matcher needs no state from before a coordinator restart. Conflict among a few dozen clinics is often split only in part, and is
+then left to the personal offsets.

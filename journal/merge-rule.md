@@ -53,3 +53,24 @@ An API contribution first waited a whole round for the first history, which is a
 
 **Result** (a real cluster of 12 clinics, 15 rounds, one run). Before: 62.8%. A delta of 1e12 on every expert was refused. After 20
 further random deltas on each of the 64 experts, each a merge's only contribution, at scales from 0.03 to 100 a weight: 63.6%.
+
+## The typical norm in 0.4.0
+
+| Factor | Rule |
+|---|---|
+| Share | The clinic's example count, capped at 10 times the median clinic's, over the total. Its contributions on several bases divide that share. |
+| Scale | The square root of the effective clinic count, at most 2; no coefficient exceeds 1 |
+| Clipping | A delta's norm is cut to 3 times the lineage's typical norm; the round's report names it under `clipped_contributions`. After three merges in a row, status shows `repeatedly_clipped` for the clinic, unless the root of its example count over the median's (at most 10) explains the excess. |
+| Staleness | Divided by the square root of 1 + the merges since its base |
+| Influence | In a network with trainers, one clinic's coefficients x norms total at most 0.1 typical norms if all trainers contribute, and up to 0.4 if few do; or an equal author's share if that is more. Its API contributions have at most 1 / the number of trainers, or 0.02 if that is more. |
+
+The typical norm is the median clinic's, kept between half and 3 times its value in the previous merge, which the ledger
+records. With fewer than three clinics it grows by at most half, and to at most 3 times the median over all lineages. Norms
+below 0.0001 do not count. A rollback restores its target's typical norm. For a version of 0.1.0 that comes from the ledger's history. If the first
+release merged it, or the coordinator is still copying that history, the norm is measured afresh, as in a new network.
+
+| A contribution through the API | Is |
+|---|---|
+| With a root mean square above 256 | Refused with 422 `invalid_delta`, as a trainer's would be |
+| In a network with trainers | Without effect on the typical norm. Above twice that norm it is an outlier, and the lineage's k-th recent outlier is cut to the typical norm / k². Until the trainers' first merge, the typical norm is taken as 1. A clinic is a trainer from its first training notes until it sets `train = false` or is revoked, except while its notes select no expert. |
+| In a network without trainers | Clipped like a trainer's, so a new scale is reached within a few merges. Above a root mean square of 3 it is an outlier. The network's first merge has no other bound. |

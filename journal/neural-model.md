@@ -91,3 +91,28 @@ A pass over 20 MB takes 2.3 ms for one note and 30 ms for 200, so a clinic's tim
 expert. The logits that personalisation computes after the merges are cached by version, and the next round's training reads them, which leaves it one
 pass per trained expert. For two to eight notes, blocks of 256 units avoid OpenBLAS's repacking (2.7 to 4.1 ms, against 4.5). Holding the cache as
 one array per expert over all notes would have taken 2 GB with 77 labels and 100,000 notes.
+
+## Accuracy on synthetic notes as of 5e54c9a
+
+Percent after 40 simulated rounds with 20 MB experts, as the mean of seeds 103 to 105, or of two of them for BANKING77. [quality.md](../docs/quality.md) has the method, the targets and the encodings.
+These figures are [as of 5e54c9a](../docs/performance.md#commits), before masks; smaller single runs since then scored 0.3 to 0.6 lower. Triage notes and labels are synthetic. A run takes about an hour of one core and 6 GB, so set `--jobs` by the memory.
+
+| 200 clinics | First generator | Minus built-in | Second generator | Minus built-in |
+|---|---|---|---|---|
+| `skew` | 83.2 | +0.0 | 91.8 | +0.0 |
+| `conflict` | 81.3 | +0.7 | 90.1 | +0.3 |
+| `hot-rare` | 80.3 | +0.4 | 91.6 | -0.1 |
+| `iid` | 81.9 | -0.2 | 92.3 | +0.1 |
+| `garbage` | 83.3 | +0.3 | 91.9 | +0.2 |
+| `wordings` | 69.0 | +20.3 | 72.5 | +22.0 |
+
+In `wordings`, each test note words its complaint as no training note does. The model is then overconfident, with a calibration error of 0.12 to 0.15.
+
+| First generator's `conflict`, seed 103, all with this model | Accuracy |
+|---|---|
+| **peermoe**, [on a real cluster](quality-tuning.md#a-real-cluster) | 78.9 |
+| FedAvg | 64.2 |
+| Fine-tuned FedAvg | 70.6 |
+| FedAvg with peermoe's personal shifts | 75.4 |
+
+FedAvg has the settings that were tuned on the built-in model.

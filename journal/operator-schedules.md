@@ -47,3 +47,11 @@ Both have one cause: a clinic takes the refusal `revoked` as final, and `leave` 
 **Sweeps** after those fixes of the simulation: 200 schedules with the first bug fixed, and 150 at fe0bdeb with both, without a violation.
 
 **Not covered.** Invitations and certificates, because a new key is enrolled by a direct record; witness replacement; changing exports; `evaluate`; failure domains, which do not exist yet.
+
+## What a seed draws
+
+| The seed draws | Values |
+|---|---|
+| Settings | Back-to-back, 2 s or hourly rounds; deadlines; encodings; retention; checkpoints; disk limits; a standby; personal parts; a clinic that joins late |
+| Commands | `pause`, `resume`, `round open`, `release`, `promote`, `rollback`, `revoke`, `leave`, `token create` and `revoke`; a revoked name's new key |
+| Further faults | A coordinator isolated for a minute; clocks that step a day; a restored token file; a client that disconnects |

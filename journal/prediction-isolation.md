@@ -164,3 +164,29 @@ Three later runs of 4487a61 alternated with 0830e3b, on 32 cores, with 300 to 70
 | Outbound-only, after | 15, 14, 15 | 23, 27, 21 | 215, 219, 217 |
 
 In the miss, the main process answered 53 of 589 notes, against 1 or 2 in the other runs.
+
+## Queues and the child process in 0.4.0
+
+One request uses one bundle. Requests are queued by size, so a small one never waits for a large one. A note counts as its
+characters plus 64. [performance.md](../docs/performance.md) has the latencies.
+
+| Size of the request | Runs on |
+|---|---|
+| Up to 8,192 | The API's event loop if the model is the built-in one and is small; otherwise one of three threads |
+| Up to 32,768; up to 131,072 | One thread each |
+| Larger | One thread, on which the requests alternate batch by batch |
+
+Bodies above 2 MiB, chunked ones included, are read and answered one at a time.
+
+Training and merges hold Python's global interpreter lock. So at its first prediction, a clinic with the neural or a small built-in model hands its API's
+listeners to a child process, which sleeps until then. The child answers `/v1/predict` in both channels, and forwards every other request to the
+clinic through socket pairs. It opens no port of its own.
+
+The clinic writes each bundle to shared memory. Both processes switch to it at the same
+instant, so a prediction never disagrees with `/v1/experts`. The clinic itself answers a prediction that must wait, such as one with a `min_versions` that has not arrived.
+
+| Event | Effect |
+|---|---|
+| The process in `pid_file` ends or is killed | The kernel kills the child, which closes the ports. The child never holds the state directory's lock. |
+| It is stopped | The child sends no further answer until it continues. |
+| The child crashes | Its open connections close. The clinic answers new ones itself, and restarts the child after 1 s, with back-off. |

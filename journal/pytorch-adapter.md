@@ -62,3 +62,9 @@ Four faults came from treating every tensor alike.
 Exact buffers do not cover a stale contribution, whose delta was computed from a larger variance than the head's. A negative
 `running_var` is therefore loaded as its magnitude, and the next round's delta corrects the version. Clamping it to zero, as
 before, multiplies that channel by 1/sqrt(eps), about 300.
+
+## Buffers in 0.4.0
+
+| Kind of tensor | Handling |
+|---|---|
+| Any other buffer, such as a running variance | Contributes half of its local change, so that a merge cannot overshoot. A late contribution changes no buffer. In two rounds of three, a shared `running_var` delta is clipped so that the 16-bit sum keeps its small elements. An expert's buffers travel as float32 under every encoding, except in a network of the first 0.1.0 release. |

@@ -248,3 +248,119 @@ between rounds, so they may have trained beside stale experts. A second real run
 
 After 300 rounds with arriving notes, the neural model's `lowrank` run is 0.5 below `float32` before the change of the priors and 0.8 after it, on the same seed. The built-in model's pairs differ by +0.2 to +1.3, so that may be noise;
 more seeds would tell. The PyTorch example scores 41 to 43% after 20 rounds on that seed, and 34 to 38% after 300.
+
+## The full results as of 5e54c9a
+
+Unless stated otherwise, figures are the built-in model's, from [the simulator](../docs/model.md#the-simulator) on AMD EPYC VMs. Such a run takes about two CPU-minutes.
+Those marked current have integer coordinates and the masks' minimum of authors, at 57b61da7 or 09f71ba. The others are [as of 5e54c9a](../docs/performance.md#commits), before both.
+
+Runs have 200 clinics and 40 rounds. Accuracy is the mean over clinics of the accuracy on each one's test notes, without
+the clinics whose labels are corrupted. An abstention counts as wrong. Under-triage is the share of acuity 1 and 2 that got a less urgent label or none. It and the calibration error are [as in `peermoe evaluate`](../docs/cli.md#evaluate). Fifty further
+clinics never train, and score the exported model. A cell is the mean over seeds 103 to 105, or over as many of them as its row says; short rows have four data sets
+per seed. The settings were chosen on other seeds of the same generators.
+
+| Data | Source |
+|---|---|
+| First generator | [`peermoe data generate`](../docs/data.md) |
+| Second generator | `benchmarks/second_generator.py`, which shares no code or phrase with the first |
+| Short, noisy rows | `benchmarks/short_rows.py`: 1,000 rows in 6 clinics, with two-word complaints, vital signs, age and arrival mode |
+| New complaints | The notes of two complaints are withheld until round 40. The score is on their test notes. |
+| Changed practice | After round 40, one large clinic adds a third to its notes, and in them rates every third complaint one level more urgent. |
+
+| Baseline | What it is | Tuning |
+|---|---|---|
+| FedAvg | The same model, solver and two-note rule; every clinic sends every expert in float32, from as little as one note; server momentum | Momentum and annealing on a tuning seed. The best fine-tuning on the test notes: a local update or none, with or without personal offsets. |
+| Pooled logistic regression | scikit-learn on word 1-2-grams, and standardised columns with hinges | Binary or TF-IDF features and up to six values of C; the best on the test notes |
+| Without experts | The shared layer and the personal offsets | The defaults |
+
+`python -m benchmarks.quality --suites product fedavg no-experts short faults hourly`; for the current rows, `python -m benchmarks.neural_quality first/SCENARIO builtin --seed SEED`
+
+#### First generator
+
+| % | skew | conflict | hot-rare | iid | garbage |
+| --- | --- | --- | --- | --- | --- |
+| **peermoe**, current | 83.1 | 80.6 | 79.4 | 81.8 | 82.7 |
+| peermoe | 83.1 | 80.7 | 79.9 | 82.2 | 83.0 |
+| Minus fine-tuned FedAvg | -0.51 | +8.83 | -0.33 | -0.68 | -0.62 |
+| Minus FedAvg with peermoe's personal shifts too | -0.5 | +4.0 | -0.3 | -0.7 | -0.6 |
+| Minus the same model without experts | +9.6 | +13.1 | +4.6 | +8.8 | +9.5 |
+| Exported model, on unseen clinics | 82.5 | 64.6 | 80.4 | 81.9 | 82.3 |
+| Under-triage | 14.1 | 16.2 | 16.1 | 14.6 | 13.9 |
+| Calibration error | 0.011 | 0.011 | 0.024 | 0.018 | 0.011 |
+| Abstentions | 0.10 | 0.10 | 0.06 | 0.07 | 0.09 |
+
+#### Second generator
+
+| % | skew | conflict | hot-rare | iid | garbage |
+| --- | --- | --- | --- | --- | --- |
+| **peermoe**, current | 91.7 | 89.7 | 91.6 | 92.0 | 91.7 |
+| peermoe | 91.8 | 90.0 | 91.7 | 92.2 | 91.7 |
+| Minus fine-tuned FedAvg | -0.25 | +5.16 | -0.13 | -0.16 | -0.35 |
+| Minus FedAvg with peermoe's personal shifts too | -0.3 | +3.3 | -0.1 | -0.2 | -0.4 |
+| Minus the same model without experts | +0.9 | +4.9 | +0.7 | +1.6 | +0.8 |
+| Exported model, on unseen clinics | 92.5 | 77.0 | 92.0 | 92.6 | 92.4 |
+| Under-triage | 10.7 | 12.2 | 11.0 | 10.2 | 10.7 |
+| Calibration error | 0.027 | 0.030 | 0.027 | 0.024 | 0.027 |
+| Abstentions | 0.18 | 0.18 | 0.13 | 0.17 | 0.18 |
+
+#### Short, noisy rows
+
+| %, 12 data sets | text | columns |
+| --- | --- | --- |
+| **peermoe** | 53.2 | 61.3 |
+| The same model without experts | 53.0 | 60.8 |
+| Pooled logistic regression | 54.1 | 61.0 |
+| Under-triage | 71.7 | 49.2 |
+| Under-triage of pooled logistic regression | 74.5 | 48.2 |
+| Calibration error | 0.050 | 0.038 |
+| Abstentions | 1.3 | 1.3 |
+| Best earlier round minus round 40 | 0.5 | 0.3 |
+
+#### Faulty clinics and late notes
+
+| Points | first generator | second generator |
+| --- | --- | --- |
+| 5% with random labels | -0.3 | -0.3 |
+| 5% with reversed labels | -0.1 | -0.3 |
+| 5% with constant labels | -0.3 | -0.2 |
+| 5% paused | +0.1 | -0.1 |
+| 5% paused, under `conflict` | +0.2 | +0.1 |
+| Notes arrive over 30 rounds | -0.5 | -0.2 |
+
+Small networks lose more from late notes. With 6 to 24 clinics that start with a quarter of them, accuracy ends between 3.8 points below and 0.6 above a network that had all
+from the start (six runs on tuning seeds). The gate is refitted only after fourfold growth.
+
+#### Changes after round 40
+
+| % | first generator | second generator |
+| --- | --- | --- |
+| New complaints: before their notes arrive | 30.9 | 16.3 |
+| Ten rounds later | 87.6 | 91.6 |
+| The same model, pooled and retrained | 93.9 | 93.0 |
+| Pooled logistic regression | 70.9 | 87.6 |
+| Changed practice: the clinic, on its old practice | 75.8 | 93.3 |
+| On its new practice, before the notes arrive | 57.9 | 66.6 |
+| Ten rounds later | 72.4 | 77.7 |
+| Change at the other clinics | +0.1 | +0.0 |
+
+#### Misspelt notes
+
+A tenth of the words are misspelt or run together: `python -m benchmarks.misspelling DATA --clinics N --seed SEED`. Accuracy is over all test notes. The closed vocabulary
+includes spelling correction.
+
+| Data | Clinics | Seeds | Closed vocabulary | None |
+|---|---|---|---|---|
+| `first` | 200 | 2 | 79.6 | 71.8 |
+| `second` | 200 | 1 | 88.7 | 84.7 |
+| `short` | 6 | 3 | 52.9 | 53.4 |
+
+#### A real cluster
+
+The neural model at 20 MB, on the first generator's `conflict` with seed 103, scored 78.9 in 200 clinic processes on five 8-core VMs with [emulated links](../docs/multi-machine.md), and 79.4 in the simulator.
+A real clinic with many notes starts with [a part of them](../docs/neural.md#the-encoder), so the network fits another gate. With that sampling added, the simulator scores 79.1 with 200 KB experts.
+
+```sh
+python -m benchmarks.speed run full-size --clinics 200 --gap 3 --bundle build/run --hosts server,host1,host2,host3,host4,host5
+# On every host, with a copy of the bundle. The server writes score.json after about ten minutes; then stop the others.
+python -m benchmarks.quality.host first conflict 103 --bundle build/run --host HOST --state /srv/state
+```

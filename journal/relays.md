@@ -34,3 +34,18 @@ failover falls into the same period. Whether those transfers delay the refresh, 
 **Open: a holder at 5% speed.** Four clinics served after 4.5 to 6.1 s, and all others within 2.9 s. The logs do not record relays, so it is
 unconfirmed that the slow node was theirs. A clinic that is no relay stays with a relay that answers probes. It cannot tell a slow relay from a slow
 holder behind it, so a plain timeout would send all clinics to the holders at once. A standing second relay avoids that (hedging.md).
+
+## The rules in 0.4.0
+
+Each clinic downloads through one home relay. The coordinator picks up to one relay for 8 clinics from the inbound
+clinics with the fastest uplinks, gives each a number of clinics in proportion to its uplink, and replaces one that is
+absent. A relay serves its own copy, or fetches the blob while it passes it on. If it fails, the clinic turns to its
+backup relay, and then to the version's holders. A clinic connects to both relays as soon as they are named.
+
+| Situation | What happens |
+|---|---|
+| A clinic contributes to an expert | It subscribes at its relay, and the relay at a holder of the head. A root pushes a step of up to 1 MiB as soon as it has computed it, so the step usually arrives before its head. |
+| A download of up to 256 KiB takes 2.5 times the recent median, and at least 0.35 s | It is *hedged*: a clinic also asks its backup relay, and a relay also asks the next holder. Time in which the clinic's own downlink is busy does not count. |
+| There are more than 128 relays | The first 128 download from the holders, and the others through those. |
+| A version's holders have under half of the relays' uplink, and would need over 0.15 s to send each a step | One relay acts as a *gateway*: it gets the head at once, and the holders upload only to it. Other relays bypass it after two hedged downloads. |
+| A relay reaches no holder | It requests the head again. Each answer names up to three more relays, which may have the version already. |

@@ -30,3 +30,12 @@ spread them by repair, so the feature is a genesis record with other digests and
 **A fault that the simulation found.** After a rollback from one release to its child, every clinic remembered the step between them, which its
 holders had long released. The holders wanted it too, and each waited for the other's download for ever. It showed in 2 of 250 random schedules and
 then in none of 450 after unrelated changes; a directed schedule failed at 10 of 12 seeds. A clinic now forgets its known steps at a rollback.
+
+## The checkpoints' size
+
+Calculated for 64 experts with one cohort each, if every expert changes every day:
+
+| Stored version | One release, all copies | 31 checkpoints, over all inbound clinics |
+|---|---|---|
+| Built-in: 61 KB of weights and 31 KB of remainder | 18 MB | 0.5 GB |
+| A [package](../docs/protocol.md#packages) of 0.3 MB and 0.5 MB of remainder | 0.15 GB | 4.8 GB |

@@ -110,3 +110,16 @@ of 100 always pays the whole grace period for one straggler, because that is 1% 
 
 **Not done.** Uploading to two holders at once needs no retry, but costs a rural clinic 0.24 s in every round (calculated). Contributions of up to 48 KiB
 already share a holder's fsync. A holder's reports now share a frame for longer in a large fleet; that gain is not measured.
+
+## The round-tail benchmark as of 5e54c9a
+
+`python -m benchmarks.round_tail --clinics 40 --seeds 2 all` runs hourly rounds of real nodes on the virtual clock, with round trips of 20 to 80 ms.
+Bandwidth and CPU are unlimited, so it shows only what timers and round trips add. Every contribution of the other clinics was merged in its round.
+
+| Fault | The other clinics' p99 |
+|---|---|
+| None; a holder paused; a root killed | 1.1 s |
+| A holder paused before the round | 1.3 s |
+| Two roots paused; two holders paused | 2.0 s; 2.1 s |
+| A clinic cut off from its peers; a slow trainer; a holder 20 times slower | 2.2 to 2.3 s |
+| A third of the clinics paused | 2.3 s |

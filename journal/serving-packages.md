@@ -65,3 +65,40 @@ the followers. None of these changes has been measured by itself.
 
 `python -m benchmarks.catch_up` has the method, and docs/serving.md the figures. Few clinics with identical practices make small packages, 0.23 MB on average
 after 85 rounds. At 1.1 MB the same 64 experts take a rural link 23 s (calculated).
+
+## The rules of a refresh in 0.4.0
+
+The fit runs on the trainer's thread, between its other jobs. It is repeated when the notes change, or the shared parts or an expert that it has read. A slow one first waits briefly for further versions, and [the transformer's](../docs/transformer.md#training) is provisional until the clinic is idle. A clinic with `train = false`
+or without a data directory has no fit, and serves each version as it arrives.
+
+A clinic keeps each version as its [package](../docs/protocol.md#packages): a snapshot and the coordinates since. The coordinator pushes each new head to
+every clinic, which takes the cheapest way to it. A clinic gets its heads as soon as the last of its own merges has committed, and any head within 1 ms a
+clinic of the fleet. Merges, splits, moves, rollbacks and restarts all follow this table.
+
+| The head's package | Download |
+|---|---|
+| Is local, or follows from local files | None. |
+| Has the same snapshot as the served one | Its newest step. The clinic tries that first. |
+| Is at most 16 known steps from a local package, and they are smaller than it | Those steps. They are appended on arrival. |
+| Otherwise, or if no holder has a step | The package. |
+
+Besides the served package, a clinic keeps one for each of the last three lineages that it has used: its own previous version, and a head that it has
+left or scored. A rollback by one round, or a move after scoring, therefore downloads no package.
+
+A package is served only once it has been hashed to the ledger's `package_digest`, and weights are hashed to `digest` whenever they are
+materialised. After a wrong step the clinic reports `step_rejected` and downloads the package.
+
+| Downloads, in order | When |
+|---|---|
+| The shared parts, the experts that the clinic trains or has contributed to through the API, and those that a client waits for | At once. |
+| The experts that it trains in the next round | In the background. |
+| All others | In the background. They pause during the clinic's uploads if one step of every expert takes its downlink longer than a round. |
+| Other lineages' heads, for scoring | In the background. |
+
+During a round, a small model's background downloads wait until the round closes. They start
+earlier if they would otherwise end more than 3 s after the first head. Downloads in flight are limited to one second of `link.downlink_mbps` for steps, and one for packages. If the heads of the experts
+to train are further away than that, the clinic trains on older versions that are still valid bases, and its
+contributions get the staleness discount. It leaves out an expert that no peer delivers, and after one missed round those that are far behind.
+
+While a large expert's package downloads, up to 48 MiB of further steps are fetched and kept in memory, because peers delete them after 16 merges.
+A live clinic that has not been current for more than 8 rounds is listed with the problem `behind`.

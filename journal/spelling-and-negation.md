@@ -56,3 +56,18 @@ A removed word in a negation's scope ends it, unless `or`, `and` or a comma foll
 A cue negated the next four words, so `no relief from chest pain` and `no fever unresponsive` lost their finding. The scope now ends at words such
 as `relief` or `due`. After `no` and a common finding, the rest is ambiguous. Both are word lists, so other phrases can still be negated too far.
 Accuracy before and after, 8 rounds, one run: first generator 71.6% and 71.6%, second 89.7% and 89.5%, short rows 53.3% both.
+
+## Uncertain words in 0.4.0
+
+No rule reads both `no insulin seizure` and `no daytime seizure` correctly. Training takes the reading above. An uncertain denial does not train a plain report:
+a word that the notes often have in such forms, and hardly ever plainly, gets [no mild label](../docs/api.md#ignored-input). A prediction also scores the opposite
+reading of each uncertain word, and [abstains](../docs/api.md#ignored-input) if the label depends on it, unless both labels are acuity 1 or 2.
+With other labels than acuities, the reading must also move a quarter of the probability.
+
+| Uncertain words | Examples | An acuity is withheld if |
+|---|---|---|
+| Negated, but not by a plain denial | `no insulin chest pain`; `denies fever, seizure last night`; `no seizure until today`; `Fever No Seizure Y` | The report is more urgent, or has an untrained emergency term |
+| Affirmed, but as likely denied | `no daytime seizure`; `no fever, cough, seizure`; `never had seizure`; `Seizure - no` | The denial gets another label |
+
+A plain denial only names findings. A name of several words must consist of [listed modifiers and body parts](../src/peermoe/model/builtin/phrases.py), or
+occur both affirmed and negated in at least 4 training notes. A likely report, such as `no fever, seizure`, has only the affirmed reading.

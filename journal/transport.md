@@ -177,3 +177,43 @@ connections. The CUBIC column is for hosts without BBR.
 | `cluster up`, 12 clinics, `--round-interval 12` (7 rounds) | median 3.05 s, best 2.60 s |
 | The same with `--round-interval 370` (2 rounds) | 2.53 and 2.85 s |
 | `benchmark round --clinics 20 --link-profile firewalled` (8 rounds; 3 Mbps uplinks) | median 5.4 s, with no stalled peer and no byte uploaded twice |
+
+## The rules in 0.4.0
+
+| Topic | Behaviour |
+|---|---|
+| Names | Every address of a name is tried, the next one 0.25 s after the last. If a lookup fails or takes over 0.25 s, the name's last answer is used. |
+| A coordinator's ports | Each serves both protocols. A client that selects `http/1.1` by ALPN, or has no certificate, gets the HTTP requests of enrolment. Any other is a node. Further ALPN names give four digits of the client's key, so that its flood of handshakes delays no other at its address, or a new process's [wait](../docs/protocol.md#the-byte-allowance). |
+| Between rounds | Connections stay open. A clinic probes an idle peer every 25 s, which also keeps NAT mappings. |
+| The coordinator's connection | The coordinator probes it at an interval that fits its [allowance](../docs/protocol.md#the-byte-allowance), 8 s at the least. A clinic that finds an idle connection dropped probes three times as often from then on, while it has spare tokens. If that is not enough, it reports `idle_connection_dropped`. |
+| Refused connections | A peer is redialled after 0.1 s, doubling to 2 s. Until then, calls to it fail at once. |
+| Congestion control | BBR if the kernel offers it (`net.ipv4.tcp_allowed_congestion_control`), because it needs no slow start after an idle hour. It is restarted after an idle period, which keeps its window. To offer it, run `modprobe tcp_bbr` and add `bbr` to that setting. |
+
+| Direction | Mechanism |
+|---|---|
+| Uplink | One scheduler serves all connections by priority, at a rate that it estimates from the kernel's delivered bytes, round trips and losses, and from probes of idle peers. It aims at 30 ms of queue in the modem. It skips a connection whose kernel queue holds 20 ms of data, so a slow peer delays no other. |
+| Downlink | Each sender keeps the order. During an urgent download, the receiver tells its other peers to suspend background flows, unless the urgent one uses under a sixteenth of the link. |
+| Both | Background refresh is also suspended while over 1.5 s of urgent uploads wait, since its acknowledgements take part of the uplink. |
+
+| Step | Between peers | At the coordinator |
+|---|---|---|
+| Silence before a probe | 0.2 s, rising to 0.6 s in a long wait | 0.4 s for holders, for clinics that take longer than in the last round, and for all while many are silent; 0.2 s for relays; 0.1 s for the last tenth. Longer if that exceeds the allowance, or 1,500 probes a second. While a phase awaits over 200 clinics and 40% of the fleet, those count as late only after 2 ms a clinic. |
+| Silence after the peer's kernel has acknowledged the probe | 0.45 s + a round trip | 0.3 s + a round trip |
+| If the probe is not acknowledged | A further 0.2 s + a round trip | The same |
+
+- Any segment from the peer, or any acknowledgement of the bytes queued ahead of the probe, restarts the count. A slow link is
+  therefore awaited, and a paused process is not.
+- A proxy acknowledges bytes that the peer does not have yet, so the receiver of a long transfer also reports its progress. Through
+  `HTTPS_PROXY` no probe counts as acknowledged, and the timeout is six times as long.
+- Recent late answers lengthen the timeout: a peer's own for that peer, and those of many peers for all.
+- A peer is *suspect* after half that time. A small upload or a further copy then turns to the substitute, once, unless any peer has answered late within 30 s.
+- Once many peers are suspect together, none is marked as stalled for 0.45 s at the coordinator, or 0.7 s at a clinic.
+- The timeout is six times as long while a tenth as many peers have answered late, which shows overload; and also if the node's own uplink has
+  been congested since the probe, or a clinic sees the round trip rise.
+- Silence is counted in running time, unless the kernel shows that no answer is waiting, so a node's own pause marks no peer as stalled. A coordinator that hears no clinic at all
+  marks none as absent.
+- An upload of up to 256 KiB, and a holder's copy of any size, probe at once. They turn to a substitute after half the timeout. A holder answers only once its report has left.
+- A stalled peer fails calls at once until it answers. A clinic that has found three peers' machines unreachable, and has heard
+  no peer since, waits for no further handshake.
+- A clinic reconnects once the coordinator has not answered a probe for 5 s, or 4 ms a clinic if that is longer. Its
+  handshake may then take as long, and at least 10 s.
