@@ -58,3 +58,20 @@ Not built: closing without the last tenth of the reports. The slowest clinics ar
 
 `clinic/core/round.py` decides, and `clinic/rounds.py` runs its jobs. The core has no clock, because the only timer is the watchdog's, which must
 not count a suspension. The two files are longer than the one that they replace, mostly by the types of the jobs. The cases of an overdue trainer remain.
+
+## The rules in 0.4.0
+
+A split or move happens between rounds. It commits an empty, higher-numbered version on the destination before
+`clinics_moved`, so a moved clinic's version number still rises. A revoked clinic is moved back to the root lineages. A
+lineage without members is closed once its saved contributions are merged. A head whose contributions were all retired also gets an
+empty version between rounds, because their authors' names have used that base. So does a head that is below
+[a version which a client has seen](../docs/serving.md#catching-up) in another cohort.
+
+The new lineage of a split starts with the source's weights and its remainder, so a split needs no download and commits at the close.
+
+A move first sends its clinic the destination's head (`Prefetch`), which the clinic downloads behind all other traffic. The move commits once
+the clinic is live and has reported that version (`Prefetched`), or the one before the destination's last merge. Clinics that become ready within
+2.5 s of each other move together. One that is absent or slow keeps its lineage, is asked again at each close, and delays nobody. No move
+commits while training is paused or finished. A pending move is not in the ledger: the matcher's next fit repeats or replaces it.
+
+A clinic downloads and scores the matcher's candidates after its closing report, and the scores arrive with its next one.

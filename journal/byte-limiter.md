@@ -62,3 +62,33 @@ The last row is the price of storing nothing. A Hello that lists its blobs later
 - A clinic whose `round_interval_s` is below the coordinator's, and that loses its disk at every start, refills too fast until its Welcome.
 
 The simulation's handshake was 4,400 bytes, counted even if the server was paused. It is now the measured size, and only the ClientHello without an answer.
+
+## The shares and the waits in 0.4.0
+
+`transport/limiter.py` enforces it. A sender pays a token for each byte, and waits while it has none. The two ends of a connection pass tokens
+to each other on request, so a restarted coordinator works on the clinics' tokens, and a restarted clinic on the others'. A process that is stopped passes its own on. A new one starts
+with none, and only the ledger counts grants, so no restart loop, old disk or lost disk resets the limit.
+
+A network is *slow* below 1,600 bytes of allowance a clinic and second, like the built-in model with hourly rounds. Its grant is then what a round of three
+clinics needs, and the buckets and the grants to epochs divide the rest.
+
+| Share of the allowance | Not slow | Slow, under 600 kB | Built-in default | Slow, with small shared parts |
+|---|---|---|---|---|
+| The clinics' buckets gain, in a period | 30% | 33% | 36% | 36% |
+| The clinics' buckets hold at most; the coordinators' | 11%; 3% | 7%; 3% | 12.5%; 1% | 29%; 1% |
+| A round's grant, once its opening is committed. The rest fills the buckets at the close. | 56% | 50% | 38% | 20% |
+| Grants in a period, to epochs that start with low buckets or an open round | None | 2 x 3.5% | 2 x 6.3% | 4 x 3.5% |
+
+| When tokens run short | What happens |
+|---|---|
+| Probes | They go first, slow down to the idle rate, and pay for their answers. An empty bucket makes no node look absent. |
+| Round messages, commits, operators' commands | They wait, and are never refused for bytes. A command prints the wait, and status has it as `token_wait_s`. |
+| `doctor`, `invite`, renewals | Each key may borrow 72 KiB, and `doctor` 48 KiB of them. Its next request waits until spare tokens have repaid the excess. |
+| Shared parts, ledger backlogs | They wait behind those. A snapshot whose copies do not fit in a round is postponed. A round without room for an aggregation counts the problem `shared_update_declined`. |
+| API contributions, history copies, [confirmations](../docs/protocol.md#confirmed-reads) for pollers | They use only spare tokens, never a round's. A contribution that would wait over 2 s gets 503 with the time to retry. Contributions and confirmations also get occasional turns. |
+| Repair for a holder that is only silent | It waits, unless the open round may need the copy. |
+| A standby's connections | They wait for the session, and for spare tokens. |
+| A coordinator that restarts in a loop | Clinics start their handshakes once it has run 1.5 times as long as its predecessors. |
+
+A new process earns only its ClientHello, which says when it will have the rest of the handshake. The coordinator pays that rest, or without tokens answers after that time, which
+`init` prints. In the first minutes of a certificate both waits are shorter: its processes share one further bucket.

@@ -52,3 +52,17 @@ common word (`brown`, `hill`); removing those words would remove `black stool` t
 
 **Where the setting lives.** The genesis record cannot change, so an existing network gets its words from each clinic's configuration. A
 ledger record would reach all clinics at once, but would also let the coordinator turn a clinic's filter off.
+
+## Special cases in 0.4.0
+
+In a note in capitals, a dictionary word counts as a name only with other evidence, such as a label or a given name beside it: `JOHN HEAD` is removed, and `SMALL BALL` is kept.
+
+A removed word ends the negation before it: `no xqzv chest pain` becomes `no; chest pain`.
+
+A finding without a space after it is kept: `syncope.edu given`, `seizure@10.30`, `collapsed-1400`. If a removed identifier or surname may still include
+a finding or a negation, as `collapsed@home.now`, `Burns, MRN 4821` and `PCR-2024-neg` do, only an urgent label is returned.
+The same holds for a word attached to a removed number after a negation in its sentence: `denies fever, 1400-seizure`.
+
+A word is corrected if it is one edit from a clinical or common word (`fevr`), sounds like a clinical one (`numonia`), or joins up to four
+of them (`chestpain`). It is removed instead if its context or letter case suggests a name. One of 228,000 listed names is corrected only
+after a negation or within a clinical phrase, such as `chest pian`. A network's added words are not correction targets.

@@ -23,3 +23,10 @@ meant to answer 503 then, which would have hidden `round` and `server_bytes` fro
 `is_confirmed: false` instead.
 
 **Loss.** Without a majority, plain `/v1/status` no longer answers. `?confirm=false` and the dashboard still do.
+
+## The cost in 0.4.0
+
+Concurrent reads share a confirmation, and every commit counts as one. A separate confirmation costs about 330 bytes a witness, from the
+[allowance](../docs/protocol.md#the-byte-allowance). Without spare tokens, an operator's request waits, and a read at the ledger's end
+gets 503 after 2 s, except for one in each idle probe interval. Status and the fleet answer instead with `is_confirmed: false` and an
+under-replicated entry, except for an occasional read that waits, so that other traffic cannot starve them. The dashboard and `?confirm=false` are never confirmed, so they also answer the main token during an outage.

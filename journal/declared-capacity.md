@@ -29,3 +29,15 @@ The second row merges more, but its rounds take up to 5.7 s instead of 1.6 s, an
 | A refusal at the limit may start the back-off of a full disk | Rejected by reading: it would exclude the only roots for 30 s | The problem `disk_limit` has none |
 
 Heads and releases that leave no two clinics room for a merge still stop merges. No rule can free them, so status names the remedy.
+
+## The rules in 0.4.0
+
+A clinic declares its `disk_limit_mb` in each session, and the coordinator counts the bytes of its pins.
+
+- A root gets a merge only if the result fits beside those of its running merges. Otherwise the merge waits for those, or takes other roots. Contributions always leave room for one.
+- If a whole round's contributions do not fit in the free space, the round trains fewer experts, in turn.
+- The retention window is the longest that fits twice in 80% of the inbound clinics' capacities, beside the releases and one round's contributions. A change commits
+  `retention_changed`. A clinic counts until it has been absent for five minutes.
+- Unless the whole window fits three times, status has a `retention_limit` and a warning. Merges then have two roots, and third copies and abandoned uploads are discarded.
+- Heads, unmerged contributions and releases always stay. If they leave no two clinics room for a merge, merges wait until the operator deletes releases or raises the limits.
+- A refused blob counts the problem `disk_limit`. A trainer's second unsaved contribution to an expert is dropped unless its clinic has room for twice its unsaved work.

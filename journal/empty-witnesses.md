@@ -51,3 +51,12 @@ clinics (818 records), five wipes in turn took 26 s and two `round open` request
 | Admit a witness only with its history | A vote deletes nothing, so this protects nothing. Commits would wait for the copy, and the copy needs a committed epoch. |
 | Give the copy all optional bytes | Saves through the API would be refused for the rest of the hour. |
 | Count an absent witness as under-replicated | A confirmed 0 already implies a majority of complete copies, and an alert covers absence. |
+
+## The rules in 0.4.0
+
+A witness with an empty disk counts as unheard, in recovery and in commits. It votes again once it has the log, and a
+majority of the others has confirmed the epoch since its return. If too few voters remain, the answers of all witnesses
+together suffice, because no other copy exists. `join` marks a founding witness as a voter, since it has nothing to forget.
+A new key makes a stored log a non-voter's. A coordinator from an early backup takes a replacement for a founding witness, so a recovery
+counts at most one voter without any promise once another has one. It is repeated without the vote of any key that the adopted log has not
+enrolled for a name that has had another.

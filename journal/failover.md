@@ -82,3 +82,12 @@ without a fault (one run, loopback, busy machine). A contribution through a clin
 |---|---|---|---|
 | 200 | 2.3 s | 0.3, 0.4 s; 2.7, 2.7 s | 1.4, 2.5 s; 3.7, 4.4 s |
 | 1,000 | 3.9 s | 0.2, 0.2 s; 7.6, 7.8 s | 2.5, 2.6 s; 7.8, 7.5 s |
+
+## The lease in 0.4.0
+
+2. If it is configured with several coordinators, the witness probes the holder: after 0.25 s of silence early in a round, and more rarely
+   later in it. The lease ends when the connection closes, or one grace period after a probe has failed. That period is
+   0.5 s, plus 0.1 ms a clinic, plus twice the holder's longest recent silence. It sends heartbeats while it reads a backlog. A silence in which the holder computed counts in full
+   for 10 minutes, also in its next recovery and epoch, so that slow work cannot cause a loop of takeovers. A standby has the witnesses probe at once
+   when a round is 0.5 s overdue, and up to 8 times an interval when an operator turns to it. Commands with `--cluster` do so, and wait for
+   the takeover.

@@ -33,3 +33,9 @@ but would run most merges of a large cohort twice. A custom model folds at every
 onto the newest bases when its training ends (0 of 4).
 
 A contribution waits for good only if fewer than three clinics of the network can train its expert.
+
+## Waiting contributions in 0.4.0
+
+A saved contribution whose other authors have failed stays unsealed, and never expires. The following rounds require further clinics to train its expert, also after the
+limit of `--rounds`, and a cohort that lacks them borrows clinics from another. A fold waits for it. A slow trainer's delta is
+projected onto the newest bases, and is refused as `stale_base` only if a fold overtakes its upload. API deltas need no batch, and merge even alone.

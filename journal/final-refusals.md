@@ -42,3 +42,16 @@ the others' coefficients to 2e-7.
 **Decision.** A clinic has one weight, which its contributions divide, and one norm. That holds for the cap, the scale, the typical norm and the absent share.
 
 **Cost.** A lone clinic's late and new contributions now get half each, instead of 0.71.
+
+## The rules in 0.4.0
+
+An API delta on one base counts once in the whole network: a retry at another clinic gets the first receipt. Its refusal
+is recorded as `contribution_refused`, which ends every earlier submission of it, also at another clinic or on an old
+disk. Only a client's new request is checked again, so it can succeed after a move has made its base valid.
+
+| Question | Rule |
+|---|---|
+| Which versions are one base? | Those with one digest and no rollback between their numbers, in the state and in the history alike. |
+| Which request is new? | One whose `after_refusal` is the sequence of the delta's latest refusal, which a client can learn only after the record. Any other gets 428. No clock is compared. |
+| Which refusals are recorded? | Those whose `base_digest` is that of a version at most 8 merges behind a head, whatever their `base_version`. |
+| What if `revoke` has retired the delta? | Another clinic may save it again. A request that cannot be saved gets the first receipt. |

@@ -81,3 +81,17 @@ Four sites of 2,000 padded synthetic notes. Accuracy after 20 and 30 rounds, in 
 
 At 2,000 words 13 points are still lost, to a batch of 250 notes. Twice the terms stayed at 656 MB in `large_site`, but doubled the training time. A large network
 waits about 1.1 s for a straggler, so that clinic would probably miss its rounds. Storing each distinct term of a note once, with its count, is the next thing to try.
+
+## Samples in 0.4.0
+
+The built-in and neural models hold a clinic's latest notes, as many as `max_training_note_count`, and a uniform sample of 6,000 from all.
+A clinic with no more than that uses every note. Half of the sample is replaced after each round, or less often if that would take over a tenth of a core.
+Example counts stand for all notes. A custom model receives all notes.
+
+A sample has fewer notes if they average over 2,000 characters, and a batch if they average over about 330 words.
+Such notes then train more slowly: after 30 rounds on synthetic notes, that costs no accuracy with 1,000 words, and 13 points with 2,000. A larger `max_training_note_count`
+raises the batch's limit, and above 1,500 the sample's. The accuracy of a round is measured on at most 500 test notes; `evaluate` uses all.
+
+Reading takes about 13 microseconds a note, and more with dates and columns. [performance.md](../docs/performance.md) has the start-up time
+and memory of large sites, from `python -m benchmarks.large_site`. That runs four clinics with 1% new notes before each round.
+None of those sites missed a round.

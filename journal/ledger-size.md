@@ -50,3 +50,10 @@ history, and any other damage empties the witness, which is safe now that an [em
 | The coordinator's commit path: encoding, snapshots and its own copy | 0.29 CPU-s a round; at most 0.03 s in one commit |
 | A witness's compaction | 0.44 CPU-s a round |
 | Opening the ledger after 10 and after 40 rounds | Witness 0.03 and 0.03 s; coordinator 0.15 and 0.23 s |
+
+## Snapshots and segments in 0.4.0
+
+A snapshot of the state is itself a batch. It follows the opening of a round once the batches since the last one reach four
+times its size. Recovery and start-up read only from the last snapshot on. Older history is copied in the background to
+whichever node lacks it. Witnesses compact it into segments, which decode to the same hash chain and keep only the hash of
+each old snapshot.

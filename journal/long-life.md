@@ -24,3 +24,9 @@ The first rollback of `neural` took 6.5 s before, and 0.5 s after.
 | A new file: before; without hashing runs in files that are shorter than a run | 6.1; 1.4 |
 
 `inotify` would need no listing, but does not see other machines' writes to a share. A directory with symbolic links still takes the slow listing every second, because a target's mount can vanish unseen.
+
+## A fold's error in 0.4.0
+
+The snapshot has no remainder, so a fold is the one step that drops an error: that of `int8` for a single merge, about 0.6% of its norm, and that of `int16` for several. Once folded
+coordinates exceed 0.3 bytes a weight, they become dense values with the fewest bits, from 8 to 16, that lose at most 2.5% of what is being added. After 160 folds, the weights are within 2% of the sum of all contributions
+(`tests/blobs/test_package.py`).

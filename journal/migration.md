@@ -36,3 +36,16 @@ The tests were written by a model.
 **Cost.** The step of that version is the whole float32 expert, once. Later steps hold only coordinates. With 12 experts of 20 MB on 5 holders (one run each,
 shared machine), all at once took 7.7 s and up to 855 MB a root. Two at a time, which is kept, took 12.1 s and 655 MB.
 With 4 such experts, a root then wrote 50 to 71 MB a round, because each package has the dense snapshot; 10 MB once the store shared it.
+
+## The cases in 0.4.0
+
+Before 0.3.0, a `lowrank` step could leave most of a merge's large matrices in remainders. Before a round opens, roots add those that a head still lacks, in a `version_committed`
+that has `added_remainder_ids` and no contributions. One that was never computed follows from its merge's inputs, which stay held until then.
+
+| Case | Result |
+|---|---|
+| A node restarts halfway | Lineages without that record repeat the step. |
+| A blob has no live holder, or the roots fail | The round opens. That remainder is tried again before each later round. |
+| A contribution of an earlier release is unmerged, or not saved yet | It enters an ordinary merge, as `int16` or exactly. |
+| A release, or a paused network | Its weights stay as they are. Its remainders stay held. |
+| A rollback to an earlier release's version | It restores those weights exactly. The step is repeated before the next round. |

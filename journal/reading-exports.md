@@ -79,3 +79,13 @@ with unmodified copies ran 20 rounds on it.
 Split by patient into 140 training notes over eight clinics and 67 test notes, the built-in model scored 56.5% in round 1
 and 50.4% in round 20 (one run). The test set's commonest label scores 55.2%, and the training set's 38.8%. So the trial
 shows that the file trains, not that the model is useful: 67 notes give a standard error of 6 points.
+
+## Workbooks and quoted labels in 0.4.0
+
+| Part | Accepted |
+|---|---|
+| Workbook | A number is read as its cell displays it, such as `98%` or `37.0 °C`. A format with neither digits nor words hides no number, except a zero under `0;-0;`. A merged value applies to each visit that it covers. A formula without a stored result is refused, and so is a merge that spreads a visit's identifier over several rows of values, or a column's name over several columns. |
+
+No message quotes the text column. A label cell can hold part of a note when cells have shifted, so an unknown label is
+quoted only if it is a number of up to three digits, a short code such as `ESI3`, a spreadsheet error, or a triage term
+from a fixed list, such as `urgent`. Otherwise the message gives its length.

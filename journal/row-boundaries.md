@@ -29,3 +29,9 @@ short row in a file whose first column is the note. 57 and 65 altered copies of 
 | `name,text`, `Ng,cough`, `limp,pale` | One note of two lines | Two visits | Two visits. An error would refuse every plain CSV file. |
 
 **Test.** `tests/data/test_row_boundaries.py`
+
+## Short lines in 0.4.0
+
+A short line is no part of a note if that note is quoted, if an earlier note has a quoted line break, if its first cell has the format of the previous row's,
+or if it is a usual footer such as `End of report`. Quoted notes and workbooks are never ambiguous. No reader can see a split whose parts are complete
+rows, as in a file with one column.

@@ -62,3 +62,10 @@ average of 60 to 120, so the times show only that the difference is below the no
   real size is known, and a small network samples more clinics than before.
 - The sample size was chosen right after the previous merge, an hour before the round. A rollback in between lost that round's step.
 
+## A round's shared step in 0.4.0
+
+The shared parts follow the same version rules, with the coordinator as the reducer over a sample of clinics. Their updates
+are [masked](../docs/privacy.md#secure-aggregation), and two of three unmaskers cancel the masks of the sum, beside the experts' merges or, with a large sample, after them.
+Two peers hold the result before it commits. Shared updates can be recomputed, and are never called saved. The shared parts stay
+unchanged in a round with fewer than three updates, with two failed unmaskers, or in which the coordinator restarted. If the round's grant has no room for a substitute, two unmaskers
+add their own updates to their answers instead of uploading them, and the step needs both.
