@@ -6,8 +6,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [The 2.5-second round](short-round.md)
 - [Abstention](abstention.md)
 - [Adding witnesses to a running ledger](witness-addition.md)
-- [An empty witness does not vote](empty-witnesses.md)
-- [An expert is trained only where a batch will follow](few-authors.md)
 - [The approval gate and the upgrade order](approval-gate.md)
 - [Attribution from the masked sum](sum-attribution.md)
 - [Auditing a network that keeps running](audit.md)
@@ -21,8 +19,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [Check of the test changes in 0.2.1](test-changes-in-0.2.1.md)
 - [Checking trainers' contributions from outside](traced-trainers.md)
 - [A clinic that restarted on a full disk refused its intact approved model](renumbered-adoption-full-disk.md)
-- [A custom model with 64 experts of 20 MB](large-custom-models.md)
-- [A network after 1,000 merges](long-life.md)
 - [A clinic's own time in a round](clinic-cpu.md)
 - [Clocks, proxies, telemetry and old dependencies](host-environment.md)
 - [The closed vocabulary and text normalisation](closed-vocabulary.md)
@@ -32,9 +28,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [Contradictions between the pages, and narrowed promises](contradictions.md)
 - [Coordinator CPU and clinic CPU](control-plane.md)
 - [The coordinator's byte allowance](byte-allowance.md)
-- [The critical path from a trained delta to an installed version](critical-path.md)
 - [The coordinator's core with masks, domains and pauses](coordinator-with-masks.md)
 - [The coordinator's work between a round's opening and its announcement](coordinator-critical-path.md)
+- [The critical path from a trained delta to an installed version](critical-path.md)
+- [A custom model with 64 experts of 20 MB](large-custom-models.md)
 - [Damaged files](damaged-files.md)
 - [The dashboard's data and its token](dashboard.md)
 - [Dated exports and workbooks](dated-exports.md)
@@ -43,12 +40,14 @@ Each entry records one design decision: the problem, the options with their numb
 - [Deleting deferred remainders, and migrating the networks that have them](migration.md)
 - [Design review after the round redesign](design-review.md)
 - [Deterministic simulation](deterministic-simulation.md)
-- [The directed check](directed-check.md)
 - [Differential privacy](differential-privacy.md)
+- [The directed check](directed-check.md)
 - [Directed schedules after the byte limiter](hourly-directed-schedules.md)
+- [An empty witness does not vote](empty-witnesses.md)
 - [Enrolment, and the witnesses' bootstrap](enrolment.md)
 - [Every read of a ledger copy is verified](ledger-damage.md)
 - [Exact sums on the public basis](exact-sums.md)
+- [An expert is trained only where a batch will follow](few-authors.md)
 - [False displays of the dashboard](dashboard-displays.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Fewer duration constants](durations.md)
@@ -64,6 +63,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Holders in different failure domains](failure-domains.md)
 - [Holders, groups and distribution](placement.md)
 - [Isolating prediction](prediction-isolation.md)
+- [A key is rotated in two ledger records](key-rotation.md)
 - [Large sites](large-sites.md)
 - [The last seconds of a round](round-tail.md)
 - [Late clinics after splits, and the CPU time of `tiny`](late-clinics.md)
@@ -79,8 +79,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Memory per clinic](memory.md)
 - [The merge rule, bad updates and encodings](merge-rule.md)
 - [The models' coordinates](model-coordinates.md)
-- [The neural model](neural-model.md)
+- [A network after 1,000 merges](long-life.md)
 - [The neural model's hidden layer in integers](integer-products.md)
+- [The neural model](neural-model.md)
 - [Nodes behind load balancers, proxies and NAT](network-equipment.md)
 - [The note generator](note-generator.md)
 - [Notes of experts with too few authors](rare-experts.md)
@@ -106,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Replacing the model of an enrolled fleet](model-replacement.md)
 - [Restoring the weakened fault tests](restored-fault-tests.md)
 - [Review of assumptions and structure](review.md)
+- [A review of differential privacy, the health record's interfaces and key rotation](privacy-and-ehr-review.md)
 - [`revoke` and `leave` give up no last copy](last-copies.md)
 - [Row boundaries](row-boundaries.md)
 - [The second final check](final-check-2.md)
@@ -115,6 +117,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Slow peers, mass pauses and small networks](hedging.md)
 - [Slow trainers, hung trainers and pauses](late-training.md)
 - [Spelling correction and the scope of a negation](spelling-and-negation.md)
+- [A SQL source is a CSV file that the clinic writes](sql-source.md)
 - [Storage peers](storage-peers.md)
 - [Structured columns](structured-columns.md)
 - [The test suite on two cores](test-suite.md)
@@ -127,15 +130,12 @@ Each entry records one design decision: the problem, the options with their numb
 - [The transformer's round on one core](transformer-speed.md)
 - [Transport](transport.md)
 - [Tree or stripes for a hot expert](reduction.md)
-- [Two soaks did not settle after a witness's host was wiped or restored](lead-wiped-witness-soak-stall.md)
 - [The two-note rule](two-note-rule.md)
 - [Users' own models](users-own-models.md)
 - [What has no copy is reported, and blocks nothing](lost-blobs.md)
 - [When repair has finished](repair.md)
+- [Where a round's time goes at 1,000 clinics](round-at-scale.md)
 - [Where a small network's tokens went](token-waits.md)
 - [The whole model at every clinic](local-model.md)
 - [Whom a round waits for](stragglers.md)
 - [Why 30 clinics score less than with 0.2.2](small-network-accuracy.md)
-- [A SQL source is a CSV file that the clinic writes](sql-source.md)
-- [A key is rotated in two ledger records](key-rotation.md)
-- [A review of differential privacy, the health record's interfaces and key rotation](privacy-and-ehr-review.md)
