@@ -41,3 +41,9 @@ A clinic declares its `disk_limit_mb` in each session, and the coordinator count
 - Unless the whole window fits three times, status has a `retention_limit` and a warning. Merges then have two roots, and third copies and abandoned uploads are discarded.
 - Heads, unmerged contributions and releases always stay. If they leave no two clinics room for a merge, merges wait until the operator deletes releases or raises the limits.
 - A refused blob counts the problem `disk_limit`. A trainer's second unsaved contribution to an expert is dropped unless its clinic has room for twice its unsaved work.
+
+## A holder's own contribution
+
+At a limit of 7,400 bytes, 5 of 16 seeds had a round without any merge in 0.3.0, and 7 after the round's redesign; the test's seed had been a lucky one. Holders with room for one contribution
+filled it with their own, and then refused every other. Without advance assignments, 8 seeds failed, so those were not the cause. A holder with room for fewer than two now does not train
+in a round that is already short of space, and none of the 16 fails.

@@ -91,7 +91,8 @@ def test_every_round_completes_a_batch_if_only_one_fits():
 
 
 @pytest.mark.parametrize(
-    ("limit_bytes", "seed"), mark_exhaustive([(8000, 11), (7400, 0)], excluding=[(8000, 11)])
+    ("limit_bytes", "seed"),
+    mark_exhaustive([(8000, 11), (7400, 0), (7400, 3), (7400, 4)], excluding=[(8000, 11)]),
 )
 def test_every_round_merges_while_heads_and_releases_leave_room_for_one_merge(limit_bytes, seed):
     assert all(count_merged_contributions(limit_bytes, seed=seed, settings=UNMASKED)[1:])

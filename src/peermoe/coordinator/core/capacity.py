@@ -60,6 +60,13 @@ def choose_fitting_experts(context: Context) -> set[int] | None:
     return set(list(dict.fromkeys(unmerged + experts[offset:] + experts[:offset]))[:count])
 
 
+def has_room_to_train(context: Context, clinic: str) -> bool:
+    """A nearly full holder's own contribution would take the space in which it could save another's."""
+    fleet, codec = context.fleet, context.codec
+    free_bytes = fleet.capacities.get(clinic, math.inf) - fleet.held_bytes[clinic] - codec.merge_size
+    return clinic not in fleet.inbound_names or free_bytes >= 2 * codec.typical_size
+
+
 def compute_retention_limit(
     state: LedgerState, codec: UpdateCodec, capacities: Collection[float]
 ) -> int | None:

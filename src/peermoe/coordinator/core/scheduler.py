@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core.assignments import renew_step_key, send_advance_assignments
 from peermoe.coordinator.core.attempts import AttemptRegistry
-from peermoe.coordinator.core.capacity import choose_fitting_experts
+from peermoe.coordinator.core.capacity import choose_fitting_experts, has_room_to_train
 from peermoe.coordinator.core.clipping import ClippingMonitor
 from peermoe.coordinator.core.cohorts import apply_changes, describe_cohorts
 from peermoe.coordinator.core.connections import request_connections
@@ -443,7 +443,9 @@ class Scheduler:
         order = list(self._upload_order) if current.record.training else []
         if self._state.genesis.is_masked:
             order = self._context.authors.filter_trainable(clinic, self._upload_order)
-        if self._fitting_experts is not None:
+        if self._fitting_experts is not None and not has_room_to_train(self._context, clinic):
+            order = []
+        elif self._fitting_experts is not None:
             order = [expert for expert in order if expert in self._fitting_experts]
         # A restarted clinic has forgotten what it trained in this round, and may select other experts.
         max_count = None
