@@ -27,6 +27,25 @@ The price is that a private network is no mixture of experts, and that its updat
 - **A member's own noise,** which it can subtract. The smallest sum less one clinic has the whole noise.
 - **`accept-loss`,** after which round numbers can repeat. It spends the whole budget.
 
+## The sum's range
+
+A note changes an element by up to 2^14, so only 131,000 notes were certain to fit 32 bits, and skewed labels wrapped the bias's sum from about 860,000 on. A clinic now divides its integers
+by 16 after adding the noise, which covers two million notes of any content at no cost in bytes.
+
+The table rejects rounding in general, but it is safe far below the noise's scale. With a ratio of `r` between that scale and the divisor, a clinic's remainder is uniform, and its quotient
+is a discrete Gaussian with a fractional centre. So is the sum of the quotients (Peikert 2010, theorem 3.1), which therefore has the distribution of (noisy sum - sum of the remainders) / divisor, with
+uniform remainders that are conditioned only on divisibility. The error is about exp(-pi^2 r^2) an element, and `r` is at least 8. A model derived this, and nobody has reviewed it.
+A budget whose scale is below 128, such as epsilon 32 in 10 rounds among 10,000 clinics, gets a smaller divisor and a proportionally lower limit.
+
+| Rejected | Why |
+|---|---|
+| Coarser inputs and residuals | 32 levels truncate the residuals of 17 labels to 0 or 1 |
+| A scale from the previous noisy count | Round 1 has none, and is the one that wrapped |
+| Saturating each clinic's elements | It needs the sum's clinic count in advance, and lowers large clinics' weight in sums that fit |
+| 64 bits, or a coarse second copy | Twice the upload |
+
+The rounding adds at most 0.07% to the noise's deviation (calculated). The accuracy was not measured again.
+
 ## The optimiser
 
 A NumPy prototype on NEISS, scored on notes split from the training files, without personal parts. Epsilon is 8 unless stated, and each cell is one run of 40 rounds.

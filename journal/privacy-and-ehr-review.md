@@ -22,4 +22,5 @@ Not changed: a round requested right after that restart had no tokens to load th
 It cannot simply wait, because only a round's grant may bring those tokens.
 
 **Wrong guess.** With 76% of one label, the bias's sum exceeds 32 bits from 860,000 notes on (scaled), below the limit of two million. That seemed to need a lower limit. Scaled to two million, at most
-three elements wrapped, only in round 1, and the gradient's norm after 40 rounds was no larger. Wrapping follows the noise, so it costs no privacy.
+three elements wrapped, only in round 1, and the gradient's norm after 40 rounds was no larger. Wrapping follows the noise, so it costs no privacy. A wrapped sum is still wrong, so clinics now
+[divide their integers](differential-privacy.md#the-sums-range).

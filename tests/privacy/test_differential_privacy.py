@@ -16,10 +16,11 @@ from peermoe.masking.primitives import KeyPair
 from peermoe.masking.shared_parts import SumTerms, Unmasker, mask_values
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import privacy, registry
-from peermoe.model.aggregation import quantise_update
+from peermoe.model.aggregation import aggregate_updates, quantise_update
 from peermoe.model.layout import Layout
 from peermoe.model.privacy import SENSITIVITY, PrivacySettings
 from peermoe.model.protocol import SHARED
+from peermoe.model.transformer import private_gradient
 from peermoe.simulation.network import SimulatedNetwork
 from tests.support.tiny_encoder import write_tiny_encoder
 
@@ -47,6 +48,8 @@ def model(settings):
 def noiseless(monkeypatch):
     target = "peermoe.model.transformer.private_trainer.draw_noise"
     monkeypatch.setattr(target, lambda _, count: np.zeros(count, np.int32))
+    # The sensitivity is that of the integers to which the noise is added.
+    monkeypatch.setattr("peermoe.model.transformer.private_trainer.compute_divisor", lambda _: 1)
 
 
 def compute_update(model, notes, shared=None, round_number=1):
@@ -72,13 +75,14 @@ def test_smallest_sum_less_one_clinic_has_the_noise_of_the_analytic_bound(epsilo
     assert compute_delta(0.8 * scale, round_count) > privacy.DELTA
     assert 0.999 * epsilon < budget.spent_epsilons[-1] <= epsilon
     assert budget.noise_scale > 20
+    assert 8 <= 8 * privacy.compute_divisor(budget) <= budget.noise_scale
 
 
 def test_clinic_without_notes_sends_fresh_noise_under_the_same_header(model):
     first, second, trained = (compute_update(model, notes) for notes in ([], [], NOTES))
     layout = Layout({"sums": first.tensors["sums"].shape})
     assert quantise_update(layout, first)[0] == quantise_update(layout, trained)[0]
-    noise = quantise_update(layout, first)[1].view(np.int32)
+    noise = privacy.compute_divisor(model.spec.privacy) * quantise_update(layout, first)[1].view(np.int32)
     assert noise.std() == pytest.approx(model.spec.privacy.noise_scale, rel=0.05)
     assert abs(np.corrcoef(noise, second.tensors["sums"])[0, 1]) < 0.05
 
@@ -106,6 +110,25 @@ def test_one_note_changes_an_update_by_its_own_bounded_term(model, weight_scale)
 def test_large_clinic_trains_on_every_note(model):
     sums = [compute_update(model, NOTES * count).tensors["sums"] for count in (1, 300)]
     assert np.array_equal(300 * sums[0], sums[1])
+
+
+def test_sum_of_notes_with_one_label_is_correct_up_to_the_limit_and_refused_above_it(model, monkeypatch):
+    sum_gradients, shared = private_gradient.sum_gradients, model.create_initial_weights(SHARED)
+
+    def compute_magnitudes(note_count):
+        """Return each input's gradient per note, in the sum of four clinics."""
+        monkeypatch.setattr(
+            private_gradient, "sum_gradients", lambda *arguments: note_count // 4 * sum_gradients(*arguments)
+        )
+        updates = [compute_update(model, [("pain", 0)]) for _ in range(4)]
+        weights = aggregate_updates(registry.create_aggregator(model.spec), 1, shared, updates)
+        return np.sqrt(weights[private_gradient.SQUARES]) / note_count
+
+    expected = compute_magnitudes(100_000)
+    assert 1_990_000 * expected.max() > 2**31
+    assert compute_magnitudes(1_990_000) == pytest.approx(expected, abs=5)
+    with pytest.raises(RefusalError, match="expected at most 2000000"):
+        compute_magnitudes(2_010_000)
 
 
 def test_no_update_follows_the_last_round(model):

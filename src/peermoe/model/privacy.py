@@ -15,6 +15,10 @@ SENSITIVITY: Final = 2**14
 # Within these limits, one clinic's noise has a scale above 20. Its sum with others then differs from one
 # discrete Gaussian by less than exp(-3000); see Kairouz, Liu and Steinke (2021), theorem 1.
 MIN_EPSILON, MAX_EPSILON, MAX_ROUND_COUNT, MAX_CLINIC_COUNT = 0.1, 32.0, 200, 10_000
+# A clinic divides its noisy integers, so that their sum fits 32 bits. With this ratio of its noise's scale to
+# the divisor, the remainders are uniform and the sum of the quotients can be simulated from the noisy sum,
+# to within exp(-500); see Peikert (2010), theorem 3.1, and journal/differential-privacy.md.
+_MAX_DIVISOR, _MIN_NOISE_RATIO = 16, 8
 
 
 class PrivacySettings(msgspec.Struct, frozen=True):
@@ -62,6 +66,11 @@ def create_budget(settings: PrivacySettings, feature_norm: float) -> PrivacyBudg
 def draw_noise(budget: PrivacyBudget, count: int) -> NDArray[np.int32]:
     """Return exact discrete Gaussian samples, from OpenSSL's cryptographic generator."""
     return np.array(_create_mechanism(budget.noise_scale)(np.zeros(count, np.int32)), np.int32)
+
+
+def compute_divisor(budget: PrivacyBudget) -> int:
+    """Return the value of 1 in an update. It depends on no note."""
+    return min(int(budget.noise_scale / _MIN_NOISE_RATIO), _MAX_DIVISOR)
 
 
 def _create_mechanism(scale: float) -> Any:

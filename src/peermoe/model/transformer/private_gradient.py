@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from peermoe.errors import RefusalError
 from peermoe.model.builtin.features import Indices
-from peermoe.model.privacy import SENSITIVITY, PrivacyBudget
+from peermoe.model.privacy import SENSITIVITY, PrivacyBudget, compute_divisor
 from peermoe.model.protocol import Shapes, Tensors, UpdateSummary, Vector
 from peermoe.model.transformer import initial_head
 from peermoe.model.transformer.options import TERM_WEIGHTS
@@ -29,8 +29,8 @@ _INPUT_SCALE = _RESIDUAL_SCALE = _COUNT_SCALE = 128
 _MAX_GRADIENT_NORM: Final = math.sqrt(SENSITIVITY**2 - _COUNT_SCALE**2) - 1
 # The typical norms of the two parts of an input.
 _FEATURE_NORM, _TERM_NORM = 0.5, 0.85
-# With more, many sums could exceed 32 bits. Below it, the bias's can; see journal/privacy-and-ehr-review.md.
-_MAX_NOTE_COUNT: Final = 2_000_000
+# For a divisor of 1. Times `SENSITIVITY`, it is 5% below 2^31, which leaves a margin for the noise.
+_MAX_NOTE_COUNT: Final = 125_000
 _LEARNING_RATE, _MOMENTUM = 0.06, 0.9
 # The learning rate falls to zero over this last share of the rounds.
 _ANNEALING_SHARE: Final = 0.25
@@ -126,10 +126,12 @@ class PrivateAggregator:
         self, round_number: int, shared: Tensors, summaries: Sequence[UpdateSummary], sums: Tensors
     ) -> Tensors:
         budget, (label_count, width) = self._budget, shared[initial_head.WEIGHT].shape
-        if (note_count := max(float(sums[SUMS][-1]) / _COUNT_SCALE, _MIN_NOTE_COUNT)) > _MAX_NOTE_COUNT:
-            message = f"the sum has about {note_count:.0f} notes; expected at most {_MAX_NOTE_COUNT}"
+        divisor = compute_divisor(budget)
+        total, max_count = divisor * sums[SUMS].astype(np.float64), divisor * _MAX_NOTE_COUNT
+        if (note_count := max(float(total[-1]) / _COUNT_SCALE, _MIN_NOTE_COUNT)) > max_count:
+            message = f"the sum has about {note_count:.0f} notes; expected at most {max_count}"
             raise RefusalError("invalid_shared_sum", message)
-        gradient = sums[SUMS][:-1].reshape(label_count, -1).astype(np.float64)
+        gradient = total[:-1].reshape(label_count, -1)
         gradient -= gradient.mean(axis=0)
         squares = shared[SQUARES] + np.square(gradient).mean(axis=0)
         gradient /= np.sqrt(squares / round_number) + _DAMPING * budget.noise_scale * math.sqrt(

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from peermoe.columns import join_words
 from peermoe.model.prediction import UNTRAINED_MODEL
-from peermoe.model.privacy import draw_noise
+from peermoe.model.privacy import compute_divisor, draw_noise
 from peermoe.model.protocol import (
     ExpertLoader,
     ExpertUpdate,
@@ -112,7 +112,9 @@ class PrivateTrainer(TransformerTrainer):
             return None
         sums = private_gradient.sum_gradients(self._blocks, shared, self._budget)
         sums += draw_noise(self._budget, len(sums))
-        return SharedUpdate({private_gradient.SUMS: sums.astype(np.int32)}, 1)
+        # Rounding before the noise would raise the sensitivity.
+        divisor = compute_divisor(self._budget)
+        return SharedUpdate({private_gradient.SUMS: ((sums + divisor // 2) // divisor).astype(np.int32)}, 1)
 
     def personalise_model(self, round_number: int, shared: Tensors, load_expert: ExpertLoader) -> None:
         super().personalise_model(round_number, shared, load_expert)
