@@ -39,3 +39,19 @@ against 0.97 with a new measurement, and the overall accuracy was higher (0.67 a
 | Mutation `no-redial-limit` | Accepted. It now removes both of two defences, so it does not show that each is needed. |
 | `test_history_download`, `test_shifts`, the restart timeouts, three hourly schedules, the upgrade from the first release | Stricter |
 | The checker polls less often above 100 clinics; the neural precomputation may repeat a forward pass; the trainer's niceness | They follow changes of the design, and cover no promise less. |
+
+## Second check
+
+Another model, which wrote none of these changes, checked the tightenings above and every change to an existing test from 7756fabe to dcbeae7f, apart from dcbeae7f itself.
+
+| Change | Verdict |
+|---|---|
+| The four tightenings (8dc01e0e, 35d859fd) | Accepted. A network without folds could newly get the fold's tolerance through a wrong generation, which is now excluded. |
+| `hot_clinic_fraction=1` in `test_changed_peer_address` (ce050b7b) | Accepted for the new address, but **the failure showed a regression**. In the simulation, nine experts that never train put a load of 5.7 groups on the fastest peer, which lost the shared parts. That setup is now an expected failure. |
+| `test_byte_limits` scales with `DIAL_BYTES` (fddd7bd9) | Eased from 57 to 58.3 s without an edit. The estimate is 57.6 s, so 57 cannot return while the advance covers its token requests. The bound is now 58 s, and scales only with the handshake. |
+| `test_placement` lost `take_new_holders` (823e941f) | Half ported: nothing showed that authors connect to a new holder between rounds. `test_advance_connections` does, and fails without those connections. |
+| `test_batches` (823e941f) | Weakened: it no longer checked who gets an assignment. Restored. An advance assignment may name holders, because the expert stays undecided. |
+| `test_peers` | As strict. Its two cases still ask one responder and two, by the term count that now decides. |
+| `test_disk_limits`, `test_health_record`, `test_sql`, `test_round_tail`, `test_token_waits` | Only additions |
+
+Not checked independently: since dcbeae7f, `test_differential_privacy` multiplies the noise by the divisor, and measures the sensitivity with a divisor of 1. Its limits are unchanged.

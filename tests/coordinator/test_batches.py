@@ -428,7 +428,8 @@ def test_expert_is_assigned_only_with_enough_authors(clinic_count, min_count):
     network.open_next_round()
     network.announce_experts(authors, names=authors[:-1])
     assignments = network.get_latest(control.Assignment)
-    assert all(item.undecided_experts == [0] for item in assignments.values())
+    undecided = {name: item.undecided_experts for name, item in assignments.items()}
+    assert undecided == {name: [0] for name in authors}
     # The last author has only its advance assignment.
     assert [name for name, item in assignments.items() if item.holders] == authors[-1:]
     network.announce_experts(authors, names=authors[-1:])

@@ -12,7 +12,7 @@ from peermoe.protocol.byte_limits import (
     compute_urgent_probes,
     estimate_restart_wait_s,
 )
-from peermoe.transport.allowance import DIAL_BYTES
+from peermoe.transport.allowance import HANDSHAKE_BYTES
 from tests.ledger.builders import create_genesis
 
 FULL_SIZE = create_genesis(expert_count=64, expert_length=5_000_000)
@@ -50,11 +50,9 @@ def test_daily_rounds_fit_with_fast_probes():
 
 def test_restart_wait_with_hourly_rounds():
     assert estimate_restart_wait_s(FULL_SIZE, RoundConfig(interval_s=3600)) < 0.5
-    assert (
-        10
-        < estimate_restart_wait_s(create_builtin_genesis(), RoundConfig(interval_s=3600))
-        < 57 * DIAL_BYTES / 4730
-    )
+    # Only OpenSSL's larger key shares may lengthen it. With them, a dial costs more than 4,840 bytes.
+    max_wait_s = 58 * (1 + (HANDSHAKE_BYTES - 3400) / 4840)
+    assert 10 < estimate_restart_wait_s(create_builtin_genesis(), RoundConfig(interval_s=3600)) < max_wait_s
 
 
 def test_deadline_covers_the_slowest_upload_unless_configured():

@@ -370,7 +370,8 @@ class Oracle:
         peak = np.abs(error).max()
         generation = read_generation(self._blobs[record.package_digest or record.digest]) - record.folds
         is_late = any(saved.masking.generation != generation for saved, _ in masked_terms)
-        tolerance = _FOLD_TOLERANCE if record.folds or is_late else _WEIGHT_TOLERANCE
+        changes_snapshot = self._genesis.model.fold_interval and (record.folds or is_late)
+        tolerance = _FOLD_TOLERANCE if changes_snapshot else _WEIGHT_TOLERANCE
         assert peak < tolerance, f"P4: {record} is {peak} from its parent plus its contributions"
         self.counts["added_remainders"] += len(record.added_remainder_ids)
         self.counts["merged_contributions"] += len(record.contributions)
