@@ -317,13 +317,13 @@ ADDITION_MUTATIONS = {
 # The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
 # product can make one stale, which only costs time.
 EXPOSING_SEEDS = {
-    "second-key-share": 2,
-    "seal-forgotten": 2,
-    "majority-promise": 6,
+    "second-key-share": 18,
+    "one-holder": 10,
+    "batch-of-two": 8,
     "lease-never-lapses": 2,
     "accepted-fork": 8,
-    "delta-per-clinic": 33,
-    "only-heads-repaired": 48,
+    "empty-witness-votes": 123,
+    "only-heads-repaired": 171,
 }
 
 
