@@ -34,7 +34,7 @@ by 16 after adding the noise, which covers two million notes of any content at n
 
 The table rejects rounding in general, but it is safe far below the noise's scale. With a ratio of `r` between that scale and the divisor, a clinic's remainder is uniform, and its quotient
 is a discrete Gaussian with a fractional centre. So is the sum of the quotients (Peikert 2010, theorem 3.1), which therefore has the distribution of (noisy sum - sum of the remainders) / divisor, with
-uniform remainders that are conditioned only on divisibility. The error is about exp(-pi^2 r^2) an element, and `r` is at least 8. A model derived this, and nobody has reviewed it.
+uniform remainders that are conditioned only on divisibility. The error is about exp(-pi^2 r^2) an element, and `r` is at least 8. A model derived this, and another checked it by reading.
 A budget whose scale is below 128, such as epsilon 32 in 10 rounds among 10,000 clinics, gets a smaller divisor and a proportionally lower limit.
 
 | Rejected | Why |
