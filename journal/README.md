@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The built-in model and its optimiser](builtin-model.md)
 - [The byte meter against an outside count](byte-meter.md)
 - [Check of the model replacement, and of the test changes in 0.4.0](test-changes-in-0.4.0.md)
+- [Check of the promises after the round's redesign](promises-in-0.4.0.md)
 - [Check of the test changes in 0.2.1](test-changes-in-0.2.1.md)
 - [Checking trainers' contributions from outside](traced-trainers.md)
 - [A clinic that restarted on a full disk refused its intact approved model](renumbered-adoption-full-disk.md)
