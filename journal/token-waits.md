@@ -46,3 +46,8 @@ With the final shares, six restarts of a coordinator in a row take 4 s each for 
 Witnesses that lag by several allowances cannot catch up through the coordinator within one; they would have to copy from each other.
 
 The limiter still has callers, for work that is better skipped than queued: confirmations for pollers, history copies, repair and the shared sample. A queue cannot make that choice.
+
+## API deltas between fast rounds
+
+With back-to-back rounds of 0.2 s, a repeated API delta once got 503 after 8 s. Each round's shared update takes the bucket to half of its reserve, and an optional message needs 60% of it. The close refills the bucket, but
+the next upload follows within milliseconds, and a timer's retry rarely fell between the two. A round's opening now sends the waiting messages. In ten runs, the slowest answer took 0.27 s instead of 1.4 s.

@@ -120,8 +120,11 @@ class CoordinatorLink:
             frame = link.decompress_frame(message.frame, _MAX_FRAME_BYTES) if message else body
             messages = _MESSAGES_DECODER.decode(frame)
             for item in messages:
-                if type(item) is RoundOpen and item.deadline_s > self.dialer.limiter.period_s:
-                    self.dialer.limiter.set_period(item.deadline_s)
+                if type(item) is RoundOpen:
+                    if item.deadline_s > self.dialer.limiter.period_s:
+                        self.dialer.limiter.set_period(item.deadline_s)
+                    # The last round's grant has refilled the bucket, and this round's uploads will empty it.
+                    self._send_optional_messages()
             return messages
         if isinstance(message, link.Active) and connection in self._connected_addresses:
             self._active_epochs[connection] = message.epoch
@@ -244,9 +247,12 @@ class CoordinatorLink:
         while await self.changed.wait_until(lambda: self._optional_messages):
             # A backlog's declarations share a frame and a commit.
             await asyncio.sleep(STALL_S / 2 if len(self._optional_messages) > 1 else 2 * TICK_S)
-            for key, message in list(self._optional_messages.items()):
-                if self.connection and self._pay_for_message(self.connection, message):
-                    self._queue_message(self._optional_messages.pop(key), 0.0)
+            self._send_optional_messages()
+
+    def _send_optional_messages(self) -> None:
+        for key, message in list(self._optional_messages.items()):
+            if self.connection and self._pay_for_message(self.connection, message):
+                self._queue_message(self._optional_messages.pop(key), 0.0)
 
     def _queue_message(self, message: ClinicMessage, delay_s: float) -> None:
         self._report_delay.count_message(message)
