@@ -52,3 +52,53 @@ then took 1.4 to 2.2 s. Its all current was mostly predictions that missed their
 
 `firewalled`, `storage-peers` and `failure-at-peak` need 200 clinics that train at once, which is 50 CPU seconds in the first 0.3 s of a round. 32 cores would measure only their own queue. Each run takes 13 machines with
 8 cores, two clinics to a core, and one for the coordinator.
+
+## With all changes: 8b51e38a
+
+Rounds 3 to 27 on Zen 5 machines. Both runs count: the checker found no violation, and the worst round included 99.8 and 99.7%, and 99.7 and 99.2% of the slowest tier. The hypervisor took 26 and 13% of the median
+machine's busy time, and 33 and 51% on the coordinator's, so these figures are pessimistic. The earlier runs did not record that. A round merged 60 to 64 experts. A clinic trained 7.3 of them with `neural`, and 5.4 with `transformer`.
+
+| | `neural` | `transformer`, real notes |
+|---|---|---|
+| Round time p99; worst round; all current | **3.24**; 3.99; 4.58 s | **6.72**; 9.02; 9.81 s |
+| Target | 2.5; 4; 4 s | 4; 6; 6 s |
+| The limit (calculated) | 1.1 s | 2.4 s |
+| It is the opening's hop, a clinic's training, [the path from the delta to the installation](critical-path.md#the-limit), and the fit | 0.03 + 0.17 + 0.8 + 0.1 | 0.03 + 0.84 + 1.35 + 0.2 |
+| First prediction from a new version: median; slowest 1% | 9; 33 ms | 25; 79 ms |
+
+| `neural` | 50% | 90% | Last | Computing | Sending | Disk | Waiting | For |
+|---|---|---|---|---|---|---|---|---|
+| trained and declared | 0.47 | 0.82 | 1.43 | 0.17 | 0.12 | 0.00 | 0.23 | the opening, and the coordinator's reading of the declaration |
+| saved | 1.10 | 1.44 | 2.03 | 0.07 | 0.06 | 0.00 | 0.50 | the holders, and the coordinator's reading of their reports |
+| sealed | 1.80 | 2.07 | 2.15 | 0.08 | 0.06 | 0.00 | 0.63 | the last authors of its 7 experts |
+| committed | 2.20 | 2.48 | 2.49 | 0.05 | 0.05 | 0.00 | 0.28 | two commits and the sums |
+| served | 2.69 | 2.96 | 4.33 | 0.10 | 0.11 | 0.00 | 0.24 | its heads, and a prediction within 20 ms |
+| The coordinator | | | | 2.62 | 0.09 | 0.00 | 0.32 | |
+
+| `transformer` | 50% | 90% | Last | Computing | Sending | Disk | Waiting | For |
+|---|---|---|---|---|---|---|---|---|
+| trained and declared | 1.07 | 1.82 | 4.62 | 0.84 | 0.09 | 0.00 | 0.23 | the same |
+| saved | 1.77 | 2.34 | 4.90 | 0.06 | 0.19 | 0.00 | 0.45 | the same |
+| sealed | 4.01 | 4.35 | 4.90 | 0.33 | 0.27 | 0.00 | 1.68 | the last of the general expert's 950 authors |
+| committed | 5.42 | 5.42 | 5.55 | 0.22 | 0.15 | 0.00 | 0.97 | the sum of its 600 MB of updates |
+| served | 6.02 | 6.28 | 11.31 | 0.20 | 0.09 | 0.00 | 0.26 | its heads, and a prediction within 40 ms |
+| The coordinator | | | | 4.16 | 0.16 | 0.00 | 1.95 | |
+
+**Why the last ones were last.** Every clinic waits for the same few seals, so the last *authors* decide the round. With `neural` they were clinics with the longest training, uploads that took over a second, and clinics
+that woke from a pause. With `transformer`, some trained for 4.5 to 6.3 s on a third of a core, one of them in three of ten rounds, which points to their machines. The last clinics to be *served* had reported their
+versions on time, but their sampled predictions stayed above the latency limit, a few until the run ended. That also explains most of the transformer's all current: without the predictions it equals the round time.
+
+**Each change's own gain is not known at this size,** because every run had other machines and many changes. From 95f0b68f, on the same kind of machine, `neural` gained 0.2 s and its all current 0.8 s, and `transformer` 0.5 and 3.9 s. Halving the
+transformer's notes barely moved its training's tail, and the seal's omissions and the merges' priority left the general expert's merge at 1.4 s. [coordinator-with-masks.md](coordinator-with-masks.md),
+[critical-path.md](critical-path.md), [clinic-cpu.md](clinic-cpu.md) and [transformer-speed.md](transformer-speed.md) have the gains in smaller benchmarks. A sample of over 64 shared updates now follows the experts' merges, because its
+75 MB took about 5% of the coordinator's profile; that was not measured alone either.
+
+## What stands in the way
+
+Both rounds take about three times their limit.
+
+| Model | Obstacle | Measurement | Next idea |
+|---|---|---|---|
+| `neural` | One Python thread reads 7,000 declarations, 21,000 reports and their probes | It computes for 2.6 of the first 3.0 s, with a flat profile | Front-end processes for TLS and framing, and holders that report a whole group |
+| `transformer` | The general expert merges only after its last author | 1.7 s of waiting for the seal, and then 1.4 s for a sum whose holders are 40% busy | Seal and open each group as soon as it is complete. Give training a CPU budget instead of a note count. |
+| Both | A prediction shares one core with the round | The slowest 1% take 1.6 to 2 times the limit | A faster encoder for single notes |
