@@ -123,7 +123,7 @@ async def test_optional_messages_wait_for_spare_tokens_and_those_of_a_round_do_n
 async def test_optional_message_uses_the_tokens_that_precede_a_rounds_opening():
     link = CoordinatorLink(CoordinatorDialer(create_endpoint(None)), [])
     link.connection, link.is_welcomed = mock.Mock(**{"pay_peer.return_value": False}), True
-    message = control.Declare(control.Declaration(7, 0, "base", "0" * 64, 1), True, False)
+    message = control.Declare(control.Declaration(7, 0, "base", "0" * 64, 1), False, True)
     link.send_message(message, 0.0)
     link.connection.pay_peer.return_value = True
     link.receive_frame(link.connection, msgspec.msgpack.encode([control.RoundOpen(1, True, [], [], 60.0)]))
