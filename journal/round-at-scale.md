@@ -53,6 +53,10 @@ then took 1.4 to 2.2 s. Its all current was mostly predictions that missed their
 `firewalled`, `storage-peers` and `failure-at-peak` need 200 clinics that train at once, which is 50 CPU seconds in the first 0.3 s of a round. 32 cores would measure only their own queue. Each run takes 13 machines with
 8 cores, two clinics to a core, and one for the coordinator.
 
+That was a false economy. Those runs (ad207c2a) got machines that lost up to 57% of their busy time to the hypervisor, so the harness now reports that. `firewalled` took 6.4 s, and `storage-peers` 19 s, with 17,000 failovers
+between overloaded peers that had answered late. That storm was real, and [was cut](critical-path.md#what-failed). With a core for each clinic and about 4% steal (b63c42fb), they took 3.1 and 6.4 s, and the
+clinics' logs, of which the harness keeps only the ends, still had 905 failovers. [performance.md](../docs/performance.md#faults-at-the-peak) has the faults.
+
 ## With all changes: 8b51e38a
 
 Rounds 3 to 27 on Zen 5 machines. Both runs count: the checker found no violation, and the worst round included 99.8 and 99.7%, and 99.7 and 99.2% of the slowest tier. The hypervisor took 26 and 13% of the median
