@@ -15,6 +15,7 @@ from peermoe.protocol.control import Merge
 _STALL_S = 1.0
 _deliver_plans, _commit_records = Sessions.deliver_plans, CoordinatorService._commit_records
 _planned_ids = set()
+_stalled = asyncio.Event()
 
 
 def record_plans(sessions, deliveries):
@@ -26,6 +27,9 @@ def record_plans(sessions, deliveries):
 
 async def stall_commit(service, view, records, *arguments):
     if any(isinstance(item, ContributionSaved) and item.contribution_id in _planned_ids for item in records):
+        _stalled.set()
+    # Commits overlap, and a later one that passed the stalled one would leave a gap in the log.
+    if _stalled.is_set():
         await asyncio.sleep(_STALL_S)
         os.kill(os.getpid(), signal.SIGKILL)
     await _commit_records(service, view, records, *arguments)
