@@ -46,7 +46,10 @@ $(VENV)/.installed: pyproject.toml | $(VENV)/bin/pip
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable .
 	touch $@
 
-# The tests import few of these packages' modules, and compile those on first use.
+# The tests import few of these packages' modules, and compile those on first use. torch comes first, so that no
+# extra selects another version.
 $(VENV)/.installed-dev: pyproject.toml | $(VENV)/bin/pip
-	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-compile --editable '.[dev,benchmarks,neural]'
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check torch==2.13.0
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-compile \
+		--editable '.[dev,benchmarks,examples,neural,privacy,transformer]'
 	touch $@ $(VENV)/.installed

@@ -29,9 +29,10 @@ from typing import Any
 
 import aiohttp
 import msgspec
+import numpy as np
 import uvloop
 
-from benchmarks.control_plane_clinics import Setup, run_clinics, run_witnesses
+from benchmarks.control_plane_clinics import DOWNLOAD_S, Setup, run_clinics, run_witnesses
 from benchmarks.speed.coordinator import STATUS_PATH, CoordinatorClient
 from peermoe.config import ApiConfig, CoordinatorConfig, RoundConfig
 from peermoe.data.links import assign_links
@@ -63,6 +64,8 @@ DEPLOYED_INTERVAL_S_PER_CLINIC = 0.007
 LEDGER_POLL_S, STATUS_POLL_S = 1.0, 0.25
 # Two drivers, or 5% of the clinics, are paused at any moment.
 DEPLOYED_DRIVER_COUNT, PAUSE_S = 40, 6.0
+
+CPU_SAMPLE_S = 0.02
 
 # A driver's index, and the Unix time at which its pause began.
 Pause = tuple[int, float]
@@ -169,6 +172,19 @@ def read_peak_memory_mb(pid: int) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 10**6
 
 
+async def sample_cpu_time(pid: int, samples: list[tuple[float, float]]) -> None:
+    """Append the Unix time and the CPU seconds of the main thread."""
+    while True:
+        samples.append((time.time(), int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9))
+        await asyncio.sleep(CPU_SAMPLE_S)
+
+
+def measure_critical_cpu_s(samples: list[tuple[float, float]], opened_at: float, served_s: float) -> float:
+    """Return the main thread's CPU time from the opening until the clinics have their last heads."""
+    start_s, end_s = np.interp([opened_at, opened_at + served_s - DOWNLOAD_S], *zip(*samples, strict=True))
+    return round(float(end_s - start_s), 3)
+
+
 def describe_round(result: RoundResult, setup: Setup, pauses: list[Pause]) -> dict[str, float]:
     paused = {index for index, start in pauses if -PAUSE_S < start - result.opened_at < result.duration_s}
     clinics = [item for name, item in result.clinics.items() if setup.get_driver_index(name) not in paused]
@@ -235,17 +251,20 @@ async def measure_coordinator(
     processes: ExitStack, setup: Setup, node: Node, driver_pids: list[int], arguments: argparse.Namespace
 ) -> dict[str, Any]:
     process, clinic_count, recovery = start_coordinator(processes, node), len(setup.links), {}
-    rounds, pauses, load = list[dict[str, float]](), list[Pause](), list[asyncio.Task[None]]()
+    rounds, pauses, samples = list[dict[str, float]](), list[Pause](), list[tuple[float, float]]()
     async with (
         asyncio.timeout(arguments.timeout),
         aclosing(NodeClient(token := setup.files.token_file.read_text())) as client,
         asyncio.TaskGroup() as tasks,
     ):
+        load = [tasks.create_task(sample_cpu_time(process.pid, samples))]
         for number in range(1, arguments.rounds + WARMUP_ROUND_COUNT + 1):
-            rounds.append(describe_round(await wait_for_round(client, node, number), setup, pauses))
-            print(rounds[-1], file=sys.stderr)
+            result = await wait_for_round(client, node, number)
+            rounds.append(row := describe_round(result, setup, pauses))
+            row["critical_cpu_s"] = measure_critical_cpu_s(samples, result.opened_at, row["served_p99_s"])
+            print(row, file=sys.stderr)
             if arguments.deployed and number == 1:
-                load = [
+                load += [
                     tasks.create_task(poll_api(node, token)),
                     tasks.create_task(pause_drivers(driver_pids, pauses)),
                 ]
@@ -262,7 +281,7 @@ async def measure_coordinator(
         "clinic_count": clinic_count,
         **{
             f"median_{name}": statistics.median(row[name] for row in measured)
-            for name in ("cpu_s", "served_p99_s", "duration_s", "server_bytes")
+            for name in ("cpu_s", "critical_cpu_s", "served_p99_s", "duration_s", "server_bytes")
         },
         "min_merged_share": min(row["merged_share"] for row in measured),
         "peak_memory_mb": peak_memory_mb,

@@ -48,7 +48,7 @@ _STORE_DECODER = msgspec.json.Decoder(tuple[str, Pin, int])
 _TRAINING_S = 0.1
 _CONTRIBUTION_BYTES = 38_000
 _MERGE_S = 0.5
-_DOWNLOAD_S = 0.3
+DOWNLOAD_S = 0.3
 _ENVELOPE = bytes(112)
 _UNIT, _NORM = 2.0**-14, 1.0
 
@@ -271,7 +271,7 @@ class SimulatedClinic:
 
     def _download_heads(self, heads: list[control.Head]) -> None:
         self._heads.update({head.expert: head for head in heads})
-        self._loop.call_later(_DOWNLOAD_S, self._serve_heads, {head.expert: head.version for head in heads})
+        self._loop.call_later(DOWNLOAD_S, self._serve_heads, {head.expert: head.version for head in heads})
 
     def _serve_heads(self, versions: dict[int, int]) -> None:
         self._served |= versions

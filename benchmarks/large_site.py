@@ -15,13 +15,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.faults.harness import run_cluster
+from benchmarks.faults.harness import create_cluster
 from benchmarks.node_client import wait_for_status
 from peermoe.cli.node_api import NodeApi, find_node
 from peermoe.data.complaints import COMPLAINTS
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.data.rendering import render_notes
-from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.testing.cluster.processes import list_process_tree
 
 _SITE, _CLINIC_COUNT = "clinic-0000", 4
@@ -66,9 +65,9 @@ def measure_site(directory: Path, options: argparse.Namespace) -> bool:
     export_path, generator = directory / "data" / _SITE / "train.csv", np.random.default_rng(0)
     append_notes(export_path, generator, options.notes, options.words)
     started_at = time.monotonic()
-    with run_cluster(directory, ["--model", options.model, "--round-interval", "3600"]) as cluster_file:
-        ready_s, coordinator = time.monotonic() - started_at, find_node(None, cluster_file)
-        pid = int(Path(load_manifest(cluster_file).clinics[0].pid_file).read_text())
+    with create_cluster(directory, ["--model", options.model, "--round-interval", "3600"]) as cluster:
+        ready_s, coordinator = time.monotonic() - started_at, find_node(None, cluster.manifest_file)
+        pid = cluster.get_pid(cluster.clinic_names[0])
         # The launcher reads every export before it starts the clinic, which reads its own again.
         clinic_ready_s = time.time() - psutil.Process(pid).create_time()
         print(f"{export_path.stat().st_size / 1e6:.0f} MB; start-up took {measure_cpu_s(pid):.1f} CPU-s")

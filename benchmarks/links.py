@@ -198,6 +198,7 @@ def main() -> None:
     parser.add_argument("--mbps", type=float, nargs=2, default=[10, 25], metavar=("UP", "DOWN"))
     parser.add_argument("--peer-mbps", type=float, nargs=2, default=[1000, 1000], metavar=("UP", "DOWN"))
     parser.add_argument("--configured-mbps", type=float, default=LinkConfig().uplink_mbps)
+    parser.add_argument("--declared-mbps", type=float, default=LinkConfig().downlink_mbps, help="downlinks")
     parser.add_argument("--peers", type=int, default=9)
     parser.add_argument("--round-trip-ms", type=float, default=50)
     parser.add_argument("--blob-size", type=parse_size, default="182KB")
@@ -224,7 +225,8 @@ def main() -> None:
             authority.issue_credentials(site.name, "clinic", files.get_credentials(site.name), 1)
 
         async def serve_site(site: Site, pids: list[int]) -> None:
-            node = Node(site, files, LinkConfig(uplink_mbps=options.configured_mbps), blobs)
+            link = LinkConfig(uplink_mbps=options.configured_mbps, downlink_mbps=options.declared_mbps)
+            node = Node(site, files, link, blobs)
             await (run_clinic(node, sites, pids, options) if pids else asyncio.Event().wait())
 
         def start_process(site: Site, pids: list[int]) -> Any:

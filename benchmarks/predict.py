@@ -10,13 +10,13 @@ clinics, so they reach every expert and exceed the caches.
 
 import argparse
 import contextlib
+import csv
 import multiprocessing
 import operator
 import os
 import random
 import re
 import statistics
-import subprocess
 import tempfile
 import time
 from collections import Counter
@@ -27,15 +27,16 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.faults.harness import run_cluster
+from benchmarks.faults.harness import create_cluster
 from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.node_api import NodeApi, find_node
 from peermoe.config import ClinicConfig, load_config
 from peermoe.data.generate import GeneratedClinic, generate_clinics, write_data_directory
+from peermoe.data.links import assign_links
 from peermoe.enrolment.config_file import write_config
-from peermoe.testing.cluster.manifest import load_manifest
-from peermoe.testing.cluster.processes import kill_processes, list_process_tree
+from peermoe.testing.cluster.processes import list_process_tree
 from peermoe.testing.cluster.report import compute_percentile
+from tests.support.cluster import LocalCluster
 
 _WARM_UP_ROUND_COUNT = 8
 _SENDER_COUNT = 200
@@ -84,21 +85,19 @@ def repeat_request(clinic: NodeApi, body: object) -> None:
         clinic.send_request("POST", "/v1/predict", body, timeout_s=600)
 
 
-def prepare_clinic(cluster_file: Path, name: str, options: argparse.Namespace) -> int:
+def prepare_clinic(cluster: LocalCluster, name: str, options: argparse.Namespace) -> int:
     """Restart the clinic as deployed, with the options. Return its pid."""
-    node = next(node for node in load_manifest(cluster_file).clinics if node.name == name)
+    node = cluster.nodes[name]
     config = load_config(Path(node.config_file), ClinicConfig)
     if options.prediction_process is not None:
         config = msgspec.structs.replace(config, prediction_process=options.prediction_process)
         write_config(Path(node.config_file), config)
-    kill_processes([int(Path(node.pid_file).read_text())])
+    cluster.kill_nodes(name)
     core = sorted(os.sched_getaffinity(0))[-node.inbound]
     command = [*(["taskset", "--cpu-list", str(core)] * options.one_core), *node.command]
-    # The launcher stops it, through its pid file.
-    with Path(node.log_file).open("ab") as log:
-        pid = subprocess.Popen(command, stdout=log, stderr=log).pid
+    pid = cluster.start_process(name, command, node.log_file).pid
     wait_for_status(
-        find_node(None, cluster_file, name), lambda status: status["caught_up"] and status["round"]
+        find_node(None, cluster.manifest_file, name), lambda status: status["caught_up"] and status["round"]
     )
     return pid
 
@@ -157,9 +156,29 @@ def measure_clinic(
             raise SystemExit(f"expected a round to end and an accuracy above {majority_accuracy:.1%}")
 
 
+def read_clinics(directory: Path, trainer_count: int) -> list[GeneratedClinic]:
+    """The first `trainer_count` clinics get the reference profile's links."""
+    clinics = []
+    for path, link in zip(
+        sorted(directory.glob("*/train.csv")), cycle(assign_links("reference", trainer_count, 0))
+    ):
+        columns = []
+        for file in (path, path.with_name("test.csv")):
+            rows = list(csv.DictReader(file.read_text("utf-8").splitlines(keepends=True)))
+            columns += [[row["text"] for row in rows], [row["label"] for row in rows]]
+        train_texts, train_labels, test_texts, test_labels = columns
+        clinics.append(
+            GeneratedClinic(
+                path.parent.name, train_texts, train_labels, test_texts, test_labels, 0, False, link
+            )
+        )
+    return clinics
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--clinics", type=int, default=12)
+    parser.add_argument("--data", type=Path, help="a data directory, in place of generated notes")
     parser.add_argument("--batch-length", type=int, default=1000)
     parser.add_argument("--duration", type=float, default=10, help="seconds of each measurement")
     parser.add_argument("--runs", type=int, default=3)
@@ -168,19 +187,28 @@ def main() -> None:
     parser.add_argument("--prediction-process", action=argparse.BooleanOptionalAction)
     parser.add_argument("cluster_options", nargs="*", help="for `peermoe cluster up`, after --")
     options = parser.parse_args()
-    senders = generate_clinics("skew", _SENDER_COUNT, seed=0)
+    if options.data:
+        senders = read_clinics(options.data, options.clinics)
+        clinics, labels = (
+            senders[: options.clinics],
+            {label for item in senders for label in item.train_labels},
+        )
+        options.cluster_options += ["--labels", ",".join(sorted(labels))]
+    else:
+        senders, clinics = (
+            generate_clinics("skew", count, seed=0) for count in (_SENDER_COUNT, options.clinics)
+        )
     notes = [note for item in senders for note in zip(item.test_texts, item.test_labels, strict=True)]
     random.Random(0).shuffle(notes)
-    clinics = generate_clinics("skew", options.clinics, seed=0)
     with tempfile.TemporaryDirectory() as directory:
         write_data_directory(clinics, Path(directory, "data"))
-        with run_cluster(Path(directory), options.cluster_options) as cluster_file:
+        with create_cluster(Path(directory), options.cluster_options) as cluster:
             largest = {
                 item.link.inbound: item for item in sorted(clinics, key=lambda item: len(item.train_texts))
             }
-            pids = {item.name: prepare_clinic(cluster_file, item.name, options) for item in largest.values()}
+            pids = {item.name: prepare_clinic(cluster, item.name, options) for item in largest.values()}
             for item in (largest[False], largest[True]):
-                measure_clinic(cluster_file, item, pids[item.name], notes, options)
+                measure_clinic(cluster.manifest_file, item, pids[item.name], notes, options)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from sklearn.metrics import f1_score, roc_auc_score
 
-from benchmarks.quality.datasets import Clinic, Dataset
+from benchmarks.quality.datasets import Clinic, Dataset, partition_banking77
 from benchmarks.quality.federated import ROUND_COUNT, create_network, predict_labels
 from peermoe.blobs.codec import DEFAULT_ENCODING
 from peermoe.cli.privacy import PrivacyOptions
@@ -27,12 +27,26 @@ from peermoe.matching import DEFAULT_STRATEGY
 from peermoe.model.prediction import ABSTAINED, Predictions, concatenate_predictions
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import create_spec
+from peermoe.serving.factored import create_factored_reader
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
 _VALIDATION_FRACTION = 0.2
+_BANKING_CLINIC_COUNT, _BANKING_SEED = 100, 103
+
+
+class FactoredNetwork(SimulatedNetwork):
+    """Keeps merged experts factored, as a clinic does. The transformer's dense ones take a fifth longer."""
+
+    def _merge_contributions(self, lineage: int, entries: Sequence) -> None:
+        super()._merge_contributions(lineage, entries)
+        read_factored, head = create_factored_reader(self.model, self._packages), self._heads[lineage]
+        if read_factored and (tensors := read_factored(entries[0].expert, head.package)):
+            self._heads[lineage] = replace(head, tensors=tensors)
 
 
 def read_dataset(directory: Path) -> Dataset:
+    if (directory / "train.csv").exists():
+        return partition_banking77(directory, _BANKING_CLINIC_COUNT, _BANKING_SEED)
     paths, labels = sorted(directory.glob("*/train.csv")), set()
     for path in paths:
         with path.open(encoding="utf-8", newline="") as file:
@@ -130,7 +144,7 @@ def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedN
         paused_fraction=arguments.paused_fraction,
         thread_count=arguments.threads,
     )
-    network = create_network(spec, dataset.clinics, arguments.matching, settings)
+    network = create_network(spec, dataset.clinics, arguments.matching, settings, FactoredNetwork)
     for round_number in range(1, arguments.rounds + 1):
         is_scored = round_number in (*arguments.scored_rounds, arguments.rounds)
         network.run_round(round_number == arguments.rounds, arguments.model != "transformer")
@@ -144,7 +158,7 @@ def train_network(dataset: Dataset, arguments: argparse.Namespace) -> SimulatedN
 
 def score_general_expert(network: SimulatedNetwork, clinics: Sequence[Clinic]) -> dict[str, float]:
     """The transformer's general expert trains alone, so this is the same model without routed experts."""
-    initial = network.model.create_initial_weights(1)
+    initial = network.model.view_initial_weights(1)
     experts = dict.fromkeys(network.lineages, initial) | {0: network.export_experts()[0]}
 
     def predict_notes(clinic: Clinic) -> Predictions:
@@ -157,7 +171,7 @@ def score_general_expert(network: SimulatedNetwork, clinics: Sequence[Clinic]) -
 
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.real_notes", description=__doc__)
-    parser.add_argument("data", type=Path, help="one subdirectory per clinic, with train.csv and test.csv")
+    parser.add_argument("data", type=Path, help="a data directory, or one with BANKING77's files")
     parser.add_argument("--model", default="transformer")
     parser.add_argument("--options", type=json.loads, default={}, help="the model's options, as JSON")
     parser.add_argument("--encoding", default=DEFAULT_ENCODING)

@@ -17,7 +17,7 @@ from typing import Any
 
 from tests.deterministic.domain_schedule import run_domain_schedule
 from tests.deterministic.ledger_schedule import run_ledger_schedule
-from tests.deterministic.mutations import EXPOSING_SEEDS, MUTATIONS, apply_mutation
+from tests.deterministic.mutations import MUTATIONS, apply_mutation
 from tests.deterministic.operator_schedule import run_operator_schedule
 from tests.deterministic.replacement_schedule import ReplacementSchedule
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, VARIANTS, run_system_schedule
@@ -46,6 +46,9 @@ def run_schedule(
                     (run_system_schedule(seed, fault_names, name) for name in variants), Counter[str]()
                 )
     except Exception as error:
+        if mutation and run_schedule(kind, None, fault_names, variants, seed)[2]:
+            # Another bug would make the mutation look detected.
+            return seed, Counter(failures_without_mutation=1), None
         return seed, Counter(), "".join(traceback.format_exception(error))
     return seed, counts, None
 
@@ -69,8 +72,7 @@ def run_schedules(
     variant = MUTATIONS[mutation].variant if mutation else "dense"
     variants = arguments.variants or ([variant] if needs_one_variant else list(VARIANTS))
     run = partial(run_schedule, kind, mutation, fault_names, variants)
-    ordered_seeds = sorted(seeds, key=lambda seed: seed != EXPOSING_SEEDS.get(mutation))
-    for seed, counts, failure in iterate_outcomes(run, ordered_seeds, arguments.jobs):
+    for seed, counts, failure in iterate_outcomes(run, list(seeds), arguments.jobs):
         totals += counts + Counter(schedules=1)
         if failure:
             failures[seed] = failure

@@ -5,10 +5,10 @@ ATEN_CPU_CAPABILITY=avx2, and pass --options '{"bfloat16": false}'.
 """
 
 import argparse
+import copy
 import itertools
 import json
 import os
-import statistics
 import sys
 import threading
 import time
@@ -19,17 +19,14 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.quality.federated import create_network
-from benchmarks.real_notes import read_dataset
+from benchmarks.real_notes import FactoredNetwork, read_dataset
 from peermoe.blobs.codec import DEFAULT_ENCODING
 from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.masking.contribution import get_blob_size
-from peermoe.model.deltas import find_bases
-from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.hub import configure_hub_client
 from peermoe.model.registry import create_spec, load_model
 from peermoe.runtime.process import configure_allocator
-from peermoe.simulation import exact
 from peermoe.simulation.network import Settings
 
 # Enough for the gate to be fitted, and for the first routed experts to be merged.
@@ -46,15 +43,6 @@ def measure_cpu_seconds(function: Callable[[], object]) -> float:
     start_time = time.process_time()
     function()
     return time.process_time() - start_time
-
-
-def factor_expert(network, expert: int, tensors: dict) -> dict:
-    """Return the expert as a clinic reads it. The simulator's matrices are dense."""
-    factored = dict(tensors)
-    for name, basis in find_bases(network.model.spec, expert, tensors).items():
-        factors = Factors(basis.project_matrix(tensors[name]), basis.build_matrix())
-        factored[name] = FactoredMatrix(basis.shape, None, 1, lambda factors=factors: factors)
-    return factored
 
 
 class Site:
@@ -75,7 +63,7 @@ class Site:
         return list(self.trainer.train_experts(round_number, self.shared, selected, self.experts.get))
 
     def fit_next_version(self, round_number: int) -> None:
-        self.experts[0] = dict(next(self.generals))
+        self.experts[0] = copy.copy(next(self.generals))
         self.trainer.personalise_model(round_number, self.shared, self.experts.get)
 
     def predict_texts(self, texts: list[str]) -> None:
@@ -140,11 +128,11 @@ def main() -> None:
     dataset = read_dataset(arguments.data)
     clinics = sorted(dataset.clinics, key=lambda clinic: -len(clinic.train_texts))[:3]
     spec = create_spec("transformer", dataset.labels, options=arguments.options)
-    network, generals = create_network(spec, clinics, "usage", Settings(exact.ENCODING, thread_count=3)), []
+    network, generals = create_network(spec, clinics, "usage", Settings(thread_count=3), FactoredNetwork), []
     for _ in range(_WARMUP_ROUND_COUNT):
         network.run_round(fits_personal_parts=False)
-        generals.append(factor_expert(network, 0, network.export_experts()[0]))
-    experts = {e: factor_expert(network, e, tensors) for e, tensors in network.export_experts().items()}
+        generals.append(network.export_experts()[0])
+    experts = network.export_experts()
 
     # As in a clinic's process.
     configure_allocator()
@@ -154,7 +142,8 @@ def main() -> None:
     for index in range(1 + _REPEAT_COUNT):
         for name, duration in site.measure_round(_WARMUP_ROUND_COUNT + index).items():
             durations[name] += [duration] if index else []
-    result: dict = {name: round(statistics.median(values), 3) for name, values in durations.items()}
+    # A median would hide that either the fit or the precomputation encodes all notes.
+    result: dict = {name: [round(value, 3) for value in values] for name, values in durations.items()}
     texts = clinics[0].train_texts[:_BATCH_LENGTH]
     batch_s = min(measure_cpu_seconds(lambda: site.predict_texts(texts)) for _ in range(2))
     updates, codec = site.train_experts(_WARMUP_ROUND_COUNT + 1), UpdateCodec(spec, DEFAULT_ENCODING)

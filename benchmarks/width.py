@@ -19,7 +19,7 @@ from functools import partial
 from itertools import cycle, islice
 from pathlib import Path
 
-from benchmarks.faults.harness import PEERMOE, generate_data, run_cluster
+from benchmarks.faults.harness import PEERMOE, create_cluster, generate_data
 from benchmarks.node_client import measure_prediction, wait_for_status
 from peermoe.cli.audit import audit_ledger
 from peermoe.cli.node_api import find_node
@@ -29,8 +29,7 @@ from peermoe.data.exports import check_exports
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.model.export import load_offline_model
 from peermoe.testing.cluster.manifest import load_manifest
-from peermoe.testing.cluster.node_state import replace_state
-from peermoe.testing.cluster.processes import kill_processes
+from tests.support.cluster import COORDINATOR, LocalCluster
 
 _MAX_RATIO = 20
 _REPEAT_COUNT = 3
@@ -54,13 +53,13 @@ def measure_seconds(function: Callable[[], object], repeat_count: int = _REPEAT_
 
 
 @contextlib.contextmanager
-def run_rounds(directory: Path, round_count: int, *options: str) -> Iterator[tuple[Path, float]]:
+def run_rounds(directory: Path, round_count: int, *options: str) -> Iterator[tuple[LocalCluster, float]]:
     """Yield the cluster file and the seconds until every node answered, once the rounds have ended."""
     started_at = time.perf_counter()
-    with run_cluster(directory, ["--rounds", str(round_count), "--keep-running", *options]) as cluster_file:
+    with create_cluster(directory, ["--rounds", str(round_count), "--keep-running", *options]) as cluster:
         startup_s = time.perf_counter() - started_at
-        wait_for_status(find_node(None, cluster_file), lambda status: status["phase"] == "finished")
-        yield cluster_file, startup_s
+        wait_for_status(find_node(None, cluster.manifest_file), lambda status: status["phase"] == "finished")
+        yield cluster, startup_s
 
 
 def measure_notes(directory: Path, note_count: int) -> Timings:
@@ -71,9 +70,11 @@ def measure_notes(directory: Path, note_count: int) -> Timings:
         for values in (clinics[0].train_texts, clinics[0].train_labels)
     )
     write_data_directory([replace(clinics[0], train_texts=texts, train_labels=labels)], directory / "large")
-    with run_rounds(directory, 5) as (cluster_file, _):
-        clinic = find_node(None, cluster_file, clinics[0].name)
-        measure_seconds(lambda: export_model(directory / "model.safetensors", cluster=cluster_file), 1)
+    with run_rounds(directory, 5) as (cluster, _):
+        clinic = find_node(None, cluster.manifest_file, clinics[0].name)
+        measure_seconds(
+            lambda: export_model(directory / "model.safetensors", cluster=cluster.manifest_file), 1
+        )
         model = load_offline_model(directory / "model.safetensors", None)
         export_directory = directory / "large" / clinics[0].name
         return {
@@ -88,23 +89,22 @@ def measure_notes(directory: Path, note_count: int) -> Timings:
 def measure_experts(directory: Path, expert_kilobytes: int) -> Timings:
     generate_data(directory, "skew", _SMALL_CLINIC_COUNT, seed=0)
     options = ["--model", "synthetic", "--expert-size", f"{expert_kilobytes}kB"]
-    with run_rounds(directory, 2, *options) as (cluster_file, startup_s):
+    with run_rounds(directory, 2, *options) as (cluster, startup_s):
         export_s = measure_seconds(
-            lambda: export_model(directory / "model.safetensors", cluster=cluster_file)
+            lambda: export_model(directory / "model.safetensors", cluster=cluster.manifest_file)
         )
     return {"start-up": startup_s, "export": export_s}
 
 
-def measure_recovery(cluster_file: Path, *, is_wiped: bool) -> float:
+def measure_recovery(cluster: LocalCluster, *, is_wiped: bool) -> float:
     """Return the seconds from the coordinator's restart until every clinic is live again."""
-    node, api = load_manifest(cluster_file).coordinator, find_node(None, cluster_file)
+    api = find_node(None, cluster.manifest_file)
     before = api.request_json("GET", "/v1/status")
-    kill_processes([int(Path(node.pid_file).read_text())])
+    cluster.kill_nodes(COORDINATOR)
     if is_wiped:
-        replace_state(Path(node.state_directory), None)
+        cluster.replace_state(COORDINATOR)
     started_at = time.perf_counter()
-    # The launcher stops this process with the cluster.
-    subprocess.Popen(node.command, stderr=subprocess.DEVNULL)
+    cluster.start_node(COORDINATOR, wait=False)
     after = wait_for_status(api, lambda status: status["live_clinic_count"] == before["clinic_count"])
     if after["epoch"] <= before["epoch"] or after["sequence"] <= before["sequence"]:
         raise RuntimeError(f"the coordinator went from {before} to {after}")
@@ -127,15 +127,15 @@ def measure_commands(cluster_file: Path) -> Timings:
 
 def measure_ledger(directory: Path, clinic_count: int, round_count: int) -> Timings:
     generate_data(directory, "skew", clinic_count, seed=0)
-    with run_rounds(directory, round_count, "--model", "synthetic") as (cluster_file, startup_s):
-        coordinator = find_node(None, cluster_file)
+    with run_rounds(directory, round_count, "--model", "synthetic") as (cluster, startup_s):
+        coordinator = find_node(None, cluster.manifest_file)
         return {
             "start-up": startup_s,
             "dashboard data": measure_seconds(lambda: coordinator.send_request("GET", "/v1/overview")),
-            "audit": measure_seconds(lambda: audit_ledger(cluster=cluster_file)),
-            **measure_commands(cluster_file),
-            "coordinator recovery": measure_recovery(cluster_file, is_wiped=False),
-            "coordinator recovery, empty disk": measure_recovery(cluster_file, is_wiped=True),
+            "audit": measure_seconds(lambda: audit_ledger(cluster=cluster.manifest_file)),
+            **measure_commands(cluster.manifest_file),
+            "coordinator recovery": measure_recovery(cluster, is_wiped=False),
+            "coordinator recovery, empty disk": measure_recovery(cluster, is_wiped=True),
         }
 
 

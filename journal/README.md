@@ -14,10 +14,15 @@ Each entry records one design decision: the problem, the options with their numb
 - [The benchmark workload](synthetic-workload.md)
 - [Bounding one clinic's influence](faulty-clinic.md)
 - [The built-in model and its optimiser](builtin-model.md)
+- [The built-in model's batches](batch-prediction.md)
+- [Busy peers that count as stalled](busy-peers.md)
 - [The byte meter against an outside count](byte-meter.md)
+- [Check of 0.5.0 as a user](user-check-of-0.5.0.md)
 - [Check of the model replacement, and of the test changes in 0.4.0](test-changes-in-0.4.0.md)
 - [Check of the promises after the round's redesign](promises-in-0.4.0.md)
+- [Check of the promises with 1,000 clinics and power losses](promises-in-0.5.0.md)
 - [Check of the test changes in 0.2.1](test-changes-in-0.2.1.md)
+- [Check of the test changes in 0.5.0](test-changes-in-0.5.0.md)
 - [Checking trainers' contributions from outside](traced-trainers.md)
 - [A clinic that restarted on a full disk refused its intact approved model](renumbered-adoption-full-disk.md)
 - [A clinic's own time in a round](clinic-cpu.md)
@@ -30,6 +35,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Coordinator CPU and clinic CPU](control-plane.md)
 - [The coordinator's byte allowance](byte-allowance.md)
 - [The coordinator's core with masks, domains and pauses](coordinator-with-masks.md)
+- [The coordinator's cost per contribution, and its size](coordinator-per-contribution.md)
 - [The coordinator's work between a round's opening and its announcement](coordinator-critical-path.md)
 - [The critical path from a trained delta to an installed version](critical-path.md)
 - [A custom model with 64 experts of 20 MB](large-custom-models.md)
@@ -57,11 +63,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [Final refusals, an assumed first norm, and weights by clinic](final-refusals.md)
 - [The fourth final check](final-check-4.md)
 - [Full size and real faults on many machines](multi-machine.md)
+- [The frame path](frame-path.md)
 - [The gate](gate.md)
 - [Heads for everybody, through home relays](relays.md)
 - [Health reporting](health-reporting.md)
 - [The history checker](history-checker.md)
 - [Holders in different failure domains](failure-domains.md)
+- [The hot expert is summed before its last author](early-batches.md)
 - [Holders, groups and distribution](placement.md)
 - [Isolating prediction](prediction-isolation.md)
 - [A key is rotated in two ledger records](key-rotation.md)
@@ -109,6 +117,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Restoring the weakened fault tests](restored-fault-tests.md)
 - [Review of assumptions and structure](review.md)
 - [A review of differential privacy, the health record's interfaces and key rotation](privacy-and-ehr-review.md)
+- [Review of the last fixes of 0.4.0](review-of-late-fixes.md)
 - [`revoke` and `leave` give up no last copy](last-copies.md)
 - [Row boundaries](row-boundaries.md)
 - [The second final check](final-check-2.md)
@@ -125,6 +134,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The third final check](final-check-3.md)
 - [Timings before and after tuning](timings.md)
 - [Tokens for a restart of all nodes](restart-tokens.md)
+- [The training's tail, and the transformer's optimiser](training-tail.md)
 - [The transformer contains the built-in model](transformer-blend.md)
 - [The transformer model](transformer-model.md)
 - [The transformer's cohort expert, and its last tenths](transformer-cohorts.md)

@@ -130,7 +130,7 @@ where nonsense gets through.
 |---|---|---|
 | `name_or_identifier` | [Removed](../docs/privacy.md#the-closed-vocabulary) as a name, number, date or address. It is not quoted. | In a [category](../docs/columns.md), if it includes an emergency term or may include an attached finding (`syncope.nhs.uk`), or if all of its words are seldom names (`Pt Found Down`) |
 | `unknown_words: WORD ...` | Outside the vocabulary, not corrected, and not marked as a name by their context. | From 6 letters and a third of a clause, or 4 letters and a quarter of the text. Always in a category, or if other clinics have trained the word. A misspelt everyday word does not count. |
-| `untrained_words: WORD ...` | Affirmed [emergency terms](../src/peermoe/model/emergency_list.py), such as `anaphylaxis`, `DKA` or `no pulse`, that fewer than 4 training notes have; with acuity labels, also too few to tell from hash collisions. | Yes |
+| `untrained_words: WORD ...` | Affirmed [emergency terms](../src/peermoe/text/emergency_list.py), such as `anaphylaxis`, `DKA` or `no pulse`, that fewer than 4 training notes have; with acuity labels, also too few to tell from hash collisions. | Yes |
 | | Untrained rare or derived words that make up a third of a clause. The neural model leaves these to its encoder. | Yes |
 | | A plainly reported word, such as `syncope`, that the training notes have almost only in [uncertain denials](../docs/model.md), such as `no daytime syncope`. | Yes |
 | | Other affirmed clinical terms of 6 or more letters that the model has never trained. Hash collisions hide some. The neural model leaves these to its encoder. | Only in a network of several thousand notes, where under 1% of them are expected to have one |
@@ -145,3 +145,50 @@ where nonsense gets through.
 **Abstention.** The term frequencies show which words the network's notes use. A text is `unfamiliar_text` if its share of unknown words is a
 hundred times likelier for a foreign text than for one of those notes. Where notes are long, a text without any known word is too. Where they
 are short complaints, two or three new words still get an answer. [api.md](../docs/api.md) lists the other reasons to abstain.
+
+## Unrelated text, and the filter of known words
+
+**Problem.** Three random dictionary words got a label in 19 to 26% of cases, and in all cases in a network of short complaints. There were two causes. Stems, bigrams and numbers
+saturate the two frequency tables, and a dictionary word often shares its stem with a trained one, so about 7% of unknown words looked frequent. And a network of short complaints required no known word.
+
+**An oracle came first:** the exact set of words that two notes of a clinic have. Percent refused, without the checks of ignored input:
+
+| Evidence of a known word | NEISS: own notes; BANKING77; random words | First generator, 20 clinics: the same |
+|---|---|---|
+| The frequency tables | 0.4; 86.9; 75.5 | 0.0; 98.3; 80.2 |
+| The exact set (3,204 and 441 words) | 0.0; **24.6**; 91.0 | 0.0; 99.5; 99.7 |
+| Both | 0.4; 90.0; 97.2 | 0.0; 99.6; 99.7 |
+
+**Wrong guess:** that exact knowledge of the trained words is the answer. 35,000 real notes have nearly every common English word twice, so it alone answers three quarters of the banking queries.
+A word must be frequent too, and frequent words are few. So only those need confirming.
+
+| Option | Verdict |
+|---|---|
+| A counter for each of the vocabulary's 139,000 words | Five times the shared update (calculated). It cannot serve `--vocabulary none`, ties the format to the word list, and lists every rare word that two notes have. Not built. |
+| A counter for each vocabulary word that the tables call frequent | Exact and small, but has the same two limits of vocabulary. Not built. |
+| **A Bloom filter of the words that the tables call frequent,** a quarter of it in each update | 3,840 more values in a shared update (13%), and 7.7 KB in the shared parts. The largest update is still the first, which sizes the byte grant. |
+
+A text needs one confirmed content word. The likelihood ratio still reads the tables, so a new word, which the filter learns within four rounds, costs nothing in a note that has an old one.
+In a network of short complaints, a word that the vocabulary does not list as an everyday one suffices, as before; that rule alone gives the gain in those rows, and also applies to stored networks.
+
+Percent, before and after; simulator, built-in model, 6 rounds, one run each:
+
+| Network | Own test notes refused | Three random dictionary words answered | BANKING77 answered |
+|---|---|---|---|
+| First generator, 20 clinics | 0.37, 0.37 | 18.7, 0.25 | 1.9, 0.8 |
+| Second generator, 24 clinics | 0.59, 0.59 | 21.0, 0.45 | 2.9, 1.3 |
+| NEISS diagnosis | 0.69, 0.69 | 24.8, 2.8 | 13.1, 11.6 |
+| BANKING77, 12 clinics | 0.81, 0.81 | 26.1, 2.7 | |
+| 7,500 short rows | 0.28, 0.28 | 99.95, 0.35 | 1.2, 0.6 |
+| 1,000 short rows | 1.44, 1.52 | 99.95, 0.2 | 0.9, 0.4 |
+| 200 short rows | 2.47, 3.20 | 99.95, 0.1 | 0.7, 0.3 |
+| MIMIC-IV-ED demo, four folds | 6 of 207, the same | 100, 0 | 0.6, 0.3 |
+
+With `--vocabulary none`, three nonsense words were answered in 14.6% of cases, and now in none of 2,000. These runs had parts of 4,096 bits. The remaining answers match the oracle's: those texts have a word
+that the network's notes really use.
+
+**Everyday words.** Most banking queries that still passed had no clinical word. With acuity labels, such a text now needs more evidence for it than against it. Applied to the NEISS network, that took
+BANKING77's test queries from 12% to 3.2%, and refused no further note there, in the short rows, the MIMIC-IV-ED demo or either generator's network. The threshold was chosen on its training queries; stricter ones gained 0.3 points and cost short complaints up to 0.8.
+Other label sets keep the old rule, because their notes may have only everyday words. `My card is broken` still passes: telling its topic needs an encoder.
+
+**Limits.** The filter is complete after five shared updates, and empty before the second. A private network has none.

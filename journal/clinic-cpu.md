@@ -46,3 +46,35 @@ A `builtin` batch is Python code for each note: two fifths in the text filter, a
 
 With `neural`, the median prediction takes 13 to 16 ms without VNNI, so the p99 cannot be 20 ms on a core that also trains. About half is the encoder, whose time is in its matrix products, and
 a note with an uncertain negation is encoded again for each reading. At 1,000 clinics, a round's first prediction took 19 ms at the median, and later ones 11.
+
+## The profile of `tiny` in 0.5.0
+
+`tiny` had slowed from 5.2 to 13.1 s with masks, and had no profile. `py-spy` charges a thread that waits for a core, so a `SIGPROF` handler in every node wrote the Python stack of the running thread
+every 5 CPU-ms. The run was `benchmarks.speed run tiny --clinics 100 --gap 6 --hospital-notes 0` on 8 overloaded cores, where a cycle took 15 s. The table has the mean CPU-ms of a clinic's cycle on 49f2097e.
+
+| Work | ms | |
+|---|---|---|
+| The harness's polls and predictions | about 100 | Only at the 32 polled clinics, so 300 each; a poll crosses two processes and three event loops. |
+| TLS frames, transfers and handshakes | 60 | A system call and a task for each blob of a few kB |
+| Masks, norm checks and the holders' database | 45 | New since the 5.2 s; inbound clinics have nearly all of it |
+| Installing steps; writing them later | 22; 17 | |
+| Fits; training; scoring | 16; 15; 6 | Nearly three fits a round |
+| Timers: liveness, heap, precomputation, exports, scrub | 25 | |
+| The event loops and the hand-over to threads | 45 | |
+
+| Change | Its own gain, from the profiles before and after |
+|---|---|
+| A small expert is materialised by its first reader, outside the cache, from cached seeded weights. | 22 ms become 11, and only 3 of them remain on the event loop. |
+| The heap is measured only after 20 CPU-ms of work, and the precomputation compares one bundle instead of 65 versions. | 7 ms become under 3. |
+
+**The wrong guess** was a single cause. That run had no failover, and clinics waited for the disk for under 0.01 s. A clinic without polls used 222 ms between a round's opening and its
+close, and 1,000 of those are 7 s of 32 cores (scaled).
+
+**Overload then adds work.** With 250 clinics that got about 3.6 cores (8819bd6c), rounds took 29 to 51 s, and such a clinic used 513 ms. Holders that only waited for a core counted as stalled, and the logs' ends had 8,300 failed uploads. The failure detector's
+ticks rose from 6 to 48 ms, handshakes from 4 to 30, and control frames from 7 to 26. Fits rose from 22 to 45 ms, since heads arrive one by one in a long round. That is twice the density of `tiny`, which was not profiled at 1,000 clinics; part of its 430 ms may have this cause.
+
+**What stands in the way.** The median clinic still needs about 170 ms a cycle on that machine, and no function has over 7%. The model's own work is 40 ms, so 60 ms would leave 20 for seven masked uploads to three holders and up to 64 downloads.
+That needs one blob for all of a clinic's contributions and one for a round's steps, which is another protocol.
+
+With `neural`, the fit is the largest item, with 130 of 670 ms (20 clinics, all polled), and it lies between the commit and the answer. Two thirds of it are the hidden layer on up to 512 notes, for the general and the routed expert. An estimated fit,
+as the transformer has, would shorten that, but would fit twice and change answers within a version. It was not built.

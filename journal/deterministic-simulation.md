@@ -142,8 +142,7 @@ From `python -m benchmarks.schedules --ledger 10000 --system 50`. The figures fr
 | Ledger | 10,000 | 0 | 63,473 batches and 9,185 snapshots committed, 72,822 coordinator starts, 19,261 witness disk losses, 82,406 resets, 4,480 compacted segments |
 | System | 50, each in four variants | 0 | 50 virtual minutes, 1,650 rounds, 13,498 saves, 410 crashes, 88 disk losses, 198 pauses, 204 partitions, 64 takeovers, 258 splits, 26 requests to roll back to a round, 6 restored releases, 36 revocations |
 
-Each deliberate bug in `tests/deterministic/mutations.py` must violate an invariant, and the last command detects all of those below. To save
-time, the longest searches first try their seed in `EXPOSING_SEEDS`.
+Each deliberate bug in `tests/deterministic/mutations.py` must violate an invariant, and the last command detects all of those below. 
 
 | Mutation | Violation |
 |---|---|

@@ -16,6 +16,14 @@ contributions that a root lacks, so the root itself contributes on four bases.
 The deadline is 240 s and every wait 45 to 60 s. That turns "the round waited for a dead node" into a failure with no
 assertion on speed.
 
+## One driver
+
+Five harnesses paused, killed and restarted nodes with their own code: the launcher's supervisor, the tests' cluster, the tests' deployment, the soak and other benchmarks, and the fault benchmark's copy of a disk.
+They now share `testing/cluster/driver.py`. Its two subclasses differ in how a node starts: forked by the supervisor, or by its `command`, as an outside tool does. The supervisor only forks and reaps, and the launcher sends
+signals itself. A test's pause still stops only the main process, because the prediction process must notice that.
+
+The directed schedules keep their own nftables counter. It counts delivered packets, and the checker's also counts those that a partition drops after they were sent. The control-plane benchmarks signal their simulated clinics directly.
+
 ## Bugs found
 
 | Bug | Fix | Test |

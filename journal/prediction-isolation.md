@@ -190,3 +190,57 @@ instant, so a prediction never disagrees with `/v1/experts`. The clinic itself a
 | The process in `pid_file` ends or is killed | The kernel kills the child, which closes the ports. The child never holds the state directory's lock. |
 | It is stopped | The child sends no further answer until it continues. |
 | The child crashes | Its open connections close. The clinic answers new ones itself, and restarts the child after 1 s, with back-off. |
+
+## CPU priority in 0.5.0
+
+On one core, a prediction had the same weight as the clinic's event loop and its short training, so it got a half or a third of the core during a round. An unprivileged process cannot raise a priority, so the clinic lowers its own:
+the API's thread and the child keep the process's niceness, and the event loop adds 5, which every worker inherits. A prediction then has three times the weight of any other thread.
+
+`benchmarks.predict --runs 1 --single-notes --one-core --duration 7`, with three clusters on disjoint cores of a dedicated AMD EPYC without VNNI. Each cell has the range of three alternating runs. The later commit also materialises small experts lazily.
+
+| p50; p99, ms | 49f2097e | 5aaba86b | Target |
+|---|---|---|---|
+| `builtin`, holder | 4.5 to 5.3; 19.2 to 21.5 | 2.8 to 3.7; 11.0 to 12.2 | 10 |
+| `builtin`, outbound-only | 3.6 to 4.6; 12.3 to 14.8 | 2.9 to 3.8; 9.2 to 10.3 | |
+| `neural`, holder | 11.6 to 14.0; 34 to 47 | 9.3 to 9.6; 22 to 28 | 20 |
+| `neural`, outbound-only | 13.7 to 14.3; 43 to 50 | 9.7 to 10.5; 22 to 27 | |
+| `transformer`, outbound-only; two runs of the first commit | 31 to 32; 64 to 82 | 31 to 32; 69 to 83 | 40 |
+
+**The cost.** Requests that saturate the core now leave the round a quarter of it. The `builtin` holder's cases had 8 to 10 rounds instead of 10 to 11, and the outbound-only `neural` ones 1 or 2 instead of 3. A larger difference was not tried for that reason.
+
+In whole rounds, the priority showed neither a cost nor a gain. These are three alternating runs of `benchmarks.speed run full-size --clinics 28 --rounds 4 --gap 5 --hospital-notes 0` on 50f906fd, on the same kind of machine, whose host was contended.
+The median probe took twice as long as above, with all 28 clinics busy; the cause was not measured.
+
+| `NODE_NICENESS` | Reported p99, s | All current, s | First prediction: median; p99, ms |
+|---|---|---|---|
+| 0 | 2.17, 2.14, 2.19 | 3.25, 3.30, 2.89 | 18.1 to 19.2; 39 to 49 |
+| 5 | 2.08, 2.12, 2.32 | 2.84, 2.88, 2.90 | 16.9 to 17.9; 44 to 54 |
+
+**Wrong guesses.** Work that a new version leaves to its first prediction is not the tail: in the run of 1,000 `neural` clinics on 8b51e38a, a round's first probes had a median of 13 ms and the others 9, but they were only 2% of the probes. The p99 of
+a machine followed its CPU steal, from 17 ms at 1% to 51 ms at 53%. With `transformer` it was at least 60 ms on every sampled machine, and the priority changed nothing, because that time is computation.
+
+| One `transformer` note on Zen 5, under a profiler | ms |
+|---|---|
+| 36 matrix products, which read 42 MB of float32 weights | 8.8 |
+| The other operations, and 120 calls of Hugging Face's modules | 7.6 |
+| Tokens, terms, factors and abstention | 4.5 |
+
+**Rejected: computing BERT's layers directly** (cf1c2d8c, reverted). In alternating calls on a loaded machine, the encoder took 9.2 instead of 12.3 ms for 25 tokens, 10% less for a batch, and 4% less in training. But the model
+is to run Hugging Face's layers, and this was a second implementation of them. In it, `scaled_dot_product_attention` was as fast for one note, but made training in bfloat16 half as long again.
+
+**Float16 matrices for predictions.** With 1,000 clinics on AVX2 machines (ac99c84d), the transformer's median probe took 35 ms. These are CPU-ms for a note's 36 products on Zen 5, with the libraries limited to AVX2 and the caches flushed.
+
+| Kernel | Always 27 tokens | 10 to 44 tokens |
+|---|---|---|
+| oneDNN with packed weights, as before. It generates a kernel for each token count. | 8.8 | 12.2 |
+| oneDNN unpacked; MKL; OpenBLAS | 11.1; 11.7; 11.9 | 14.5; 11.8; 13.0 |
+| **FBGEMM with float16 weights and float32 sums** (chosen) | 7.5 | 7.1 |
+| FBGEMM with 8-bit weights and inputs; its effect on accuracy was not measured | 4.1 | 4.2 |
+
+On 150 real notes, alternating in each of three processes, the median prediction took 13.4 to 15.8 ms instead of 16.8 to 19.9. No label changed, and no probability by over 0.00015. Batches use the same kernel at equal speed, so an answer does not depend on its batch.
+Packing a new general expert takes 50 ms more, before its fit, and the copies take about 30 MB (calculated). Padding notes to multiples of 4 tokens gained only 9%, and `torch.jit.trace` cannot record oneDNN's product.
+
+**The channel `approved`** cached two experts of 20 MB, but a `transformer` note reads three, so each note read and decoded them again. A factored model now caches five: 19.4 CPU-ms a note become 17.7, against 14.8 in `latest` (one run of 80 real notes).
+
+**What stands in the way.** A note with an uncertain negation is encoded again for its other readings, so the p99 is twice the median even on an idle core: 5.3 and 11.8 CPU-ms with `neural` on Zen 5, and 19 and 42 with `transformer`. Without VNNI,
+`neural` therefore cannot meet 20 ms. The next steps are one batch for a note and its readings, and 8-bit weights for the transformer, which would change its answers.

@@ -106,3 +106,55 @@ Both rounds take about three times their limit.
 | `neural` | One Python thread reads 7,000 declarations, 21,000 reports and their probes | It computes for 2.6 of the first 3.0 s, with a flat profile | Front-end processes for TLS and framing, and holders that report a whole group |
 | `transformer` | The general expert merges only after its last author | 1.7 s of waiting for the seal, and then 1.4 s for a sum whose holders are 40% busy | Seal and open each group as soon as it is complete. Give training a CPU budget instead of a note count. |
 | Both | A prediction shares one core with the round | The slowest 1% take 1.6 to 2 times the limit | A faster encoder for single notes |
+
+## The question for 0.5.0
+
+Early seals, smaller batches, a shorter frame path and the predictions' priority were each measured on at most 256 clinics, or on simulated ones. Only 1,000 real clinics show whether the
+hot expert and the coordinator's thread still decide the round. A short run of each model on the same 126 machines comes first, so that its findings can still be used.
+
+Placement, seals and the failure detector all changed, so the three benchmarks of 200 clinics are repeated too, each on 26 machines.
+
+## Release 0.5.0
+
+Every cluster had other machines, and only one Python thread's speed decides much of the round. No row is therefore a controlled comparison with another. Each is one run.
+
+| Commit | Processor; steal of the median machine, and of the coordinator's | `neural`: p99; as reported; all listed; all current | `transformer` |
+|---|---|---|---|
+| 8b51e38a (0.4.0) | Zen 5; 26 and 33%, then 13 and 51% | 3.24; 3.17; 3.9; 4.58 s | 6.72; 6.64; 6.7; 9.8 s |
+| ac99c84d, 8 and 7 rounds | Zen 3; 11 and 56%, then 4 and 42% | 5.04; 5.22; 6.3; 8.18 s | never; 5.48; 6.8 s; never |
+| c87b48f7, 25 rounds | Zen 4; 32 and 20%, then 19 and 39% | **3.38**; 2.90; 4.4; 6.72 s | **6.46**; 5.59; 6.7; 21 s |
+| The same without 51806e11, 10 rounds | The same machines; 33 and 44% | 3.81; 3.67; 4.3; 8.11 s | |
+
+On Zen 3, the median first prediction of the transformer took 35 ms, so many clinics never met the 40 ms that "served" needs. Its matrices in float16 followed from that.
+For c87b48f7, the coordinator got a machine that had shown no steal in a five-second test; it lost 20 to 39% anyway. The limits are still 1.1 and 2.4 s (calculated), so the rounds take 3.1 and 2.7 times as long.
+
+| `neural`, c87b48f7 | 50% | 90% | Last | Computing | Sending | Disk | Waiting | For |
+|---|---|---|---|---|---|---|---|---|
+| trained and declared | 0.44 | 0.70 | 1.69 | 0.19 | 0.11 | 0.01 | 0.21 | the opening, and the coordinator's reading |
+| saved | 1.03 | 1.53 | 2.15 | 0.08 | 0.07 | 0.00 | 0.48 | the holders, and the coordinator's reading of their reports |
+| sealed | 1.87 | 1.99 | 2.15 | 0.06 | 0.02 | 0.00 | 0.65 | the last authors of its 7 experts |
+| committed | 2.16 | 2.29 | 2.47 | 0.03 | 0.02 | 0.00 | 0.28 | the last sums and the commit |
+| served | 2.47 | 2.70 | 7.91 | 0.06 | 0.02 | 0.00 | 0.22 | its heads, and a prediction within 20 ms |
+| The coordinator | | | | 2.35 | 0.05 | 0.00 | 0.34 | |
+
+| `transformer`, c87b48f7 | 50% | 90% | Last | Computing | Sending | Disk | Waiting | For |
+|---|---|---|---|---|---|---|---|---|
+| trained and declared | 1.13 | 1.87 | 4.03 | 0.81 | 0.12 | 0.00 | 0.28 | the same |
+| saved | 1.71 | 2.31 | 4.38 | 0.06 | 0.16 | 0.00 | 0.32 | the same |
+| sealed | 3.49 | 3.50 | 4.44 | 0.15 | 0.06 | 0.00 | 1.56 | the last of the general expert's 950 authors |
+| committed | 4.02 | 4.02 | 4.51 | 0.07 | 0.04 | 0.00 | 0.52 | the last group's sum |
+| served | 4.76 | 5.13 | 48.7 | 0.35 | 0.14 | 0.00 | 0.27 | the step, the fit, and a prediction within 40 ms |
+| The coordinator | | | | 4.44 | 0.07 | 0.00 | 0.78 | |
+
+**Why the last ones were last.** With `neural`, the last authors had trained for three to four times the median, had needed over a second to save, or had just woken from a pause. The last clinics to be served had reported their versions on time, and then repeated
+predictions that missed the latency limit. That now adds 0.5 and 0.9 s to the p99, against 0.1 s in 0.4.0. Some machines lost half their time to the hypervisor, but the predictions' higher priority may add to it: a repeated
+probe takes three quarters of a core. No run separates the two.
+
+| Change | Its effect at this size |
+|---|---|
+| [Early seals](early-batches.md) | The transformer's median clinic waits 0.5 s from its seal to its commit, instead of 1.4. |
+| A follower gets only its own heads during the merges (51806e11) | We suspected it of the worse all current. Without it, the other experts were listed 0.6 instead of 1.5 s after the reported p99, but that p99 was 0.8 s later, and all current no better. The coordinator's steal had doubled, so the gain is uncertain. It stays. |
+| Smaller batches in a large network (68fdcea3) | Round 27 scored 58.8 instead of 59.2, and the median training still took 0.8 CPU-s on these slower cores. An hourly round does not need that trade, so full batches are the default again, which makes the round above optimistic. |
+
+**What stands in the way.** The coordinator's thread was busy for 87% of both rounds, with a flat profile; [its remaining ideas](coordinator-per-contribution.md) need several processes or native code. The transformer's seal comes
+1.8 s after the median save, because 99% of every link class must be included. A prediction with this encoder takes 28 of its 40 ms in the median, so "served" needs idle cores or a smaller encoder.

@@ -26,7 +26,10 @@ short row in a file whose first column is the note. 57 and 65 altered copies of 
 | File | One means | The other means | Read as |
 |---|---|---|---|
 | `id,text`, `17,cough`, `Night shift` | One note of two lines | A visit and a section title | An error. Keeping the visit would train the first author's truncated note. |
-| `name,text`, `Ng,cough`, `limp,pale` | One note of two lines | Two visits | Two visits. An error would refuse every plain CSV file. |
+| `text`, `cough`, `limp` | One note of two lines | Two visits | Two visits. An error would refuse every plain CSV file. |
+
+`name,text`, `Ng,cough`, `limp,pale` stood in that row at first, but it can be decided: a column of names or identifiers holds no finding. It is an error now. Other first columns, such as
+a room or a mode of arrival, do hold clinical words. A bare line feed in a file with CRLF was not taken as evidence, because appended rows have one too.
 
 **Test.** `tests/data/test_row_boundaries.py`
 

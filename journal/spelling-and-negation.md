@@ -69,5 +69,5 @@ With other labels than acuities, the reading must also move a quarter of the pro
 | Negated, but not by a plain denial | `no insulin chest pain`; `denies fever, seizure last night`; `no seizure until today`; `Fever No Seizure Y` | The report is more urgent, or has an untrained emergency term |
 | Affirmed, but as likely denied | `no daytime seizure`; `no fever, cough, seizure`; `never had seizure`; `Seizure - no` | The denial gets another label |
 
-A plain denial only names findings. A name of several words must consist of [listed modifiers and body parts](../src/peermoe/model/builtin/phrases.py), or
+A plain denial only names findings. A name of several words must consist of [listed modifiers and body parts](../src/peermoe/text/phrases.py), or
 occur both affirmed and negated in at least 4 training notes. A likely report, such as `no fever, seizure`, has only the affirmed reading.

@@ -51,3 +51,25 @@ The limiter still has callers, for work that is better skipped than queued: conf
 
 With back-to-back rounds of 0.2 s, a repeated API delta once got 503 after 8 s. Each round's shared update takes the bucket to half of its reserve, and an optional message needs 60% of it. The close refills the bucket, but
 the next upload follows within milliseconds, and a timer's retry rarely fell between the two. A round's opening now sends the waiting messages. In ten runs, the slowest answer took 0.27 s instead of 1.4 s.
+
+## What the promise forces, in 0.5.0
+
+The shares add up to the whole allowance. Once the grants and the buckets are spent, the refill is all that P3 leaves for the rest of the period, and a new process must assume that they are.
+A wait is therefore at least its bytes over the refill. Lending from later in the period would stop the probes then. The waits are simulated, and the bytes counted from outside.
+
+| Case | Bytes | Least wait | Before | Now |
+|---|---|---|---|---|
+| Any number of a coordinator's restarts | 17 kB a clinic | 73 s each at the whole allowance's rate, without any round | | A limit |
+| A takeover by a standby that lags by 40% of an allowance | 562 kB | 161 s | | 274 s; a limit |
+| A round that needs two such witnesses | Twice that | 321 s | | 646 s, because the standby gets its backlog too; a limit |
+| A takeover that needs all three | 1.2 allowances | 482 s | | 790 s; a limit |
+| The fifth model change in a row | 30 kB a clinic, of which three handshakes were 10 | None | 375 s | 40 s, with one handshake |
+| A promotion with empty buckets | 17 to 30 kB | 40 to 72 s | 212 s | 165 s; open |
+| A stale delta at a wiped coordinator, after a flood | A history of about 170 kB | 290 s | Over 900 s | The same while its client retries each second, which leaves the history 15% of the refill; open |
+
+A promotion's calls each waited for the tokens of a handshake whenever the coordinator had asked for any, so they came one by one, with a commit each. What remains is the requests for tokens and the probes, at about 60% of the bytes.
+A standby's dial also took tokens that a peer had asked for: after 20 restarts with 200 kB a clinic, the last session opened after 1,272 s, and now 1,021 s.
+
+**The skipped shared step.** A coordinator without the shared parts sized its sample only once it had loaded them, but only the round's grant could pay for that. The size depends on no weight, so the load now runs while the clinics train.
+Our first version loaded only inside rounds. A new network's first round then paid what its set-up allowance could have, and three clinics lacked 45 kB after the next takeover, so a load also starts early whenever the tokens are there.
+Three clinics still need about 150 kB from their buckets for it. With less, the step fails at the round's deadline.

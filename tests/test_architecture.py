@@ -21,7 +21,7 @@ RULE_PATTERNS = [
     "protocol/byte_limits.py",
     "matching/*.py",
     *(f"ledger/{name}.py" for name in ("batch", "recovery", "replication", "state")),
-    *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "merge", "package")),
+    *(f"blobs/{name}.py" for name in ("codec", "merge_rule", "plan", "package")),
     *(f"serving/{name}.py" for name in ("refresh", "refresh_events", "updates")),
     "transport/capacity.py",
 ]

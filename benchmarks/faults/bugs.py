@@ -12,7 +12,7 @@ from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.faults.harness import generate_data, run_checker, run_cluster
+from benchmarks.faults.harness import create_cluster, generate_data, run_checker
 
 _TRACERS_ONLY = "--model synthetic --expert-size 4MB --no-train"
 # With `row_count`, an expert is a matrix, so its steps have the sections of the lowrank encoding.
@@ -56,8 +56,8 @@ def run_case(case: Case, directory: Path, checker_options: list[str]) -> Counter
     generate_data(directory, "skew", 8, seed=1)
     (faults_path := directory / "faults.json").write_text(json.dumps(FAULTS))
     options = [*WORKLOADS[case.workload].split(), "--round-interval", "1", "--faults", str(faults_path)]
-    with run_cluster(directory, options, create_environment(case.bug)) as cluster_path:
-        report = run_checker(cluster_path, directory, checker_options)
+    with create_cluster(directory, options, create_environment(case.bug)) as cluster:
+        report = run_checker(cluster.manifest_file, directory, checker_options)
     return Counter(violation["rule"] for violation in report["violations"])
 
 

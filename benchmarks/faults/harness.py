@@ -2,16 +2,13 @@
 
 import json
 import subprocess
-import sys
-import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-PEERMOE = [sys.executable, "-m", "peermoe"]
-START_TIMEOUT_S = 180
-STOP_TIMEOUT_S = 60
+from tests.support.cluster import LocalCluster
+from tests.support.commands import PEERMOE
 
 
 def generate_data(directory: Path, scenario: str, clinic_count: int, seed: int) -> None:
@@ -20,26 +17,13 @@ def generate_data(directory: Path, scenario: str, clinic_count: int, seed: int) 
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
-@contextmanager
-def run_cluster(
+def create_cluster(
     directory: Path, options: Sequence[str], environment: Mapping[str, str] | None = None
-) -> Iterator[Path]:
-    """Start a cluster on `directory`/data, and yield its cluster file once every node answers."""
-    cluster_path, log_path = directory / "state" / "cluster.json", directory / "launcher.log"
-    paths = ["--data", str(directory / "data"), "--state", str(cluster_path.parent)]
-    with log_path.open("w") as log:
-        command = [*PEERMOE, "cluster", "up", *paths, *options]
-        launcher = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
-    try:
-        deadline_s = time.monotonic() + START_TIMEOUT_S
-        while not cluster_path.exists():
-            if launcher.poll() is not None or time.monotonic() > deadline_s:
-                raise RuntimeError(f"The cluster did not start: {log_path.read_text()[-2000:]}")
-            time.sleep(0.1)
-        yield cluster_path
-    finally:
-        launcher.terminate()
-        launcher.wait(STOP_TIMEOUT_S)
+) -> LocalCluster:
+    """Return a context manager that runs a cluster on `directory`/data."""
+    cluster = LocalCluster(directory, *options, data_directory=directory / "data", environment=environment)
+    cluster.start_timeout_s = 180
+    return cluster
 
 
 @contextmanager

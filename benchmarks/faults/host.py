@@ -17,19 +17,14 @@ import uvloop
 
 from benchmarks.faults import probes, schedule
 from benchmarks.faults.plan import SERVER_NAMES, Deployment
-from peermoe.clinic.main import run_clinic
-from peermoe.coordinator.main import run_coordinator
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.protocol.reports import FleetView, Status
 from peermoe.runtime.process_settings import raise_descriptor_limit, set_stop_handler
 from peermoe.testing.checker.byte_counter import open_byte_counter
-from peermoe.testing.checker.client import Node as CheckedNode
 from peermoe.testing.checker.history import TrafficSample
 from peermoe.testing.cluster.api import NodeClient
 from peermoe.testing.cluster.injector import FaultInjector
 from peermoe.testing.cluster.manifest import Node
-from peermoe.testing.cluster.node_state import copy_state
-from peermoe.testing.cluster.processes import wait_for_pause
 from peermoe.testing.cluster.schedule import Fault
 from peermoe.testing.cluster.supervisor import Program, Supervisor
 from peermoe.testing.emulator.api_proxy import copy_stream
@@ -51,9 +46,8 @@ async def _forward_connection(port: int, reader: asyncio.StreamReader, writer: a
         await asyncio.gather(copy_stream(reader, api_writer), copy_stream(api_reader, writer))
 
 
-def _copy_state_durably(state_directory: Path, copy_directory: Path) -> None:
+def _fsync_copy(copy_directory: Path) -> None:
     """A power loss must not damage the copy, or it would be a different fault."""
-    copy_state(state_directory, copy_directory)
     for path in copy_directory.rglob("*"):
         descriptor = os.open(path, os.O_RDONLY)
         os.fsync(descriptor)
@@ -66,7 +60,11 @@ class _HostInjector(FaultInjector):
     ) -> None:
         super().__init__(deployment.manifest, supervisor, client, [])
         self._deployment, self._plan, self._host, self._start_at = deployment, deployment.plan, host, start_at
-        self._local_names = [name for name in self._nodes if supervisor.has_node(name)]
+        self._supervisor, self._nodes, self._local_names = (
+            supervisor,
+            supervisor.nodes,
+            list(supervisor.nodes),
+        )
         self._armed_points: dict[str, str] = {}
 
     def write_event(self, kind: str, **fields: Any) -> None:
@@ -100,7 +98,7 @@ class _HostInjector(FaultInjector):
             return
         await self._sleep_until(fault.at_s - _SELECTION_LEAD_S)
         try:
-            ranking = self._rank_targets(fault.role, fault.seed, self._clinic_names)
+            ranking = self._rank_targets(fault.role, fault.seed, list(self._plan.links))
             targets = (await asyncio.wait_for(ranking, _SELECTION_LEAD_S))[: fault.target_count]
         except TimeoutError:
             self.write_event("skipped", action=fault.action, role=fault.role)
@@ -192,11 +190,8 @@ class _HostInjector(FaultInjector):
                 is_server = loss.role == "server"
                 name = names[0] if is_server else (await self._rank_targets(loss.role, loss.seed, names))[0]
                 if loss.action == "rollback":
-                    async with self._state_locks[name]:
-                        with self._pause_node(name, "copy") as pid:
-                            await asyncio.to_thread(wait_for_pause, pid or 0)
-                            state_directory = Path(self._nodes[name].state_directory)
-                            await asyncio.to_thread(_copy_state_durably, state_directory, copy_directory)
+                    await self._copy_state(name, copy_directory)
+                    await asyncio.to_thread(_fsync_copy, copy_directory)
                 if not is_server:
                     await self._wait_for_repair()
                 await self._sleep_until(loss.at_s + _COPY_AGE_S)
@@ -223,11 +218,11 @@ class _HostInjector(FaultInjector):
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _sample_server_bytes(self, node: Node) -> None:
-        with open_byte_counter(CheckedNode(node.name, node.api_url, node.address)) as count_bytes:
+        with open_byte_counter(node) as count_bytes:
             while True:
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 before = await self._client.fetch_status(node)
-                outside_bytes = await asyncio.to_thread(count_bytes)
+                outside_bytes, _ = await asyncio.to_thread(count_bytes, node)
                 after = await self._client.fetch_status(node, has_exact_bytes=True)
                 if before and after and (before.epoch, before.round) == (after.epoch, after.round):
                     sample = TrafficSample(
@@ -239,7 +234,7 @@ class _HostInjector(FaultInjector):
                         metered_bytes=after.server_bytes,
                         period_s=after.allowance_period_s,
                         outside_bytes=outside_bytes,
-                        later_outside_bytes=await asyncio.to_thread(count_bytes),
+                        later_outside_bytes=(await asyncio.to_thread(count_bytes, node))[0],
                     )
                     self.write_event("traffic", sample=sample)
 
@@ -286,7 +281,6 @@ def run_host(deployment: Deployment, host: str, start_at: float, is_counting_byt
     for node in nodes:
         deployment.write_node_config(node)
         Path(node.state_directory).mkdir(parents=True, exist_ok=True)
-    programs = [Program(node, run_clinic if node.name in names else run_coordinator) for node in nodes]
 
     async def run_until_stopped(supervisor: Supervisor) -> None:
         async with aclosing(NodeClient(deployment.manifest.token)) as client:
@@ -296,5 +290,5 @@ def run_host(deployment: Deployment, host: str, start_at: float, is_counting_byt
             with suppress(asyncio.CancelledError):
                 await task
 
-    with closing(Supervisor(programs)) as supervisor:
+    with closing(Supervisor(list(map(Program, nodes)))) as supervisor:
         uvloop.run(run_until_stopped(supervisor))

@@ -105,6 +105,7 @@ class Deployment:
             log_file=str(self.output_directory / f"{name}.log"),
             inbound=link is None or link.inbound,
             witness=self.plan.witnesses.get(name),
+            role=role,
         )
 
     def _format_peer_address(self, name: str) -> str:

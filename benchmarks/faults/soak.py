@@ -6,21 +6,17 @@ python -m benchmarks.faults.soak --output DIRECTORY
 import argparse
 import json
 import random
-import signal
 import statistics
-import subprocess
 import sys
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import psutil
 
-from benchmarks.faults.harness import find_tracebacks, generate_data, run_checker, run_cluster
-from benchmarks.faults.monitor import ClusterMonitor
-from peermoe.testing.cluster.node_state import replace_state
-from peermoe.testing.cluster.processes import kill_processes
+from benchmarks.faults.harness import create_cluster, find_tracebacks, generate_data, run_checker
+from peermoe.testing.cluster.manifest import Node
+from tests.support.cluster import COORDINATOR, LocalCluster
 
 CLINIC_COUNT = 12
 SAMPLE_INTERVAL_ROUNDS = 5
@@ -32,25 +28,24 @@ WINDOW_COUNT = 5
 # A resource has levelled off if its last window's median is at most this multiple of the middle window's.
 GROWTH_LIMIT = 1.03
 Sample = dict[str, float]
-Node = dict[str, Any]
 
 
 def measure_files(node: Node, pattern: str) -> float:
     byte_count = 0
-    for path in Path(node["state_directory"]).glob(pattern):
+    for path in Path(node.state_directory).glob(pattern):
         with suppress(FileNotFoundError):  # the node deletes blobs meanwhile
             byte_count += path.stat().st_size
     return byte_count / 1e6
 
 
 def get_process(node: Node) -> psutil.Process:
-    return psutil.Process(int(Path(node["pid_file"]).read_text()))
+    return psutil.Process(int(Path(node.pid_file).read_text()))
 
 
 def sample_resources(coordinator: Node, clinics: list[Node], stable_clinics: list[Node]) -> Sample:
     """Processes are measured only if they are never restarted, because a restart would hide a leak."""
     processes = list(map(get_process, stable_clinics))
-    witness = next(node for node in stable_clinics if node["witness"])
+    witness = next(node for node in stable_clinics if node.witness)
     return {
         "coordinator RSS MB": get_process(coordinator).memory_info().rss / 1e6,
         "coordinator descriptors": get_process(coordinator).num_fds(),
@@ -64,34 +59,25 @@ def sample_resources(coordinator: Node, clinics: list[Node], stable_clinics: lis
     }
 
 
-def restart_node(node: Node, *, is_wiped: bool) -> None:
-    """The launcher finds the new process through its pid file, and stops it with the others."""
-    kill_processes([get_process(node).pid])
-    if is_wiped:
-        replace_state(Path(node["state_directory"]), None)
-    with open(node["log_file"], "a") as log:
-        Path(node["pid_file"]).write_text(str(subprocess.Popen(node["command"], stdout=log, stderr=log).pid))
-
-
-def run_rounds(monitor: ClusterMonitor, round_count: int) -> list[Sample]:
-    clinics, generator = monitor.cluster["clinics"], random.Random(1)
+def run_rounds(cluster: LocalCluster, round_count: int) -> list[Sample]:
+    clinics, generator = cluster.manifest.clinics, random.Random(1)
     churned_clinics, stable_clinics = clinics[::2], clinics[1::2]
     samples = []
     for round_number in range(SAMPLE_INTERVAL_ROUNDS, round_count + 1, SAMPLE_INTERVAL_ROUNDS):
-        deadline_s = time.monotonic() + ROUND_TIMEOUT_S
-        while (monitor.get_round() or 0) < round_number:
-            if time.monotonic() > deadline_s:
-                raise RuntimeError(f"Round {round_number} did not open in {ROUND_TIMEOUT_S} s")
-            time.sleep(0.05)
-        samples.append(sample_resources(monitor.cluster["coordinator"], clinics, stable_clinics))
+        cluster.wait_for_json(
+            COORDINATOR,
+            "/v1/status?confirm=false",
+            lambda status, number=round_number: status["round"] >= number,
+            ROUND_TIMEOUT_S,
+        )
+        samples.append(sample_resources(cluster.manifest.coordinator, clinics, stable_clinics))
         if round_number % CRASH_INTERVAL_ROUNDS == 0:
-            is_wiped = round_number % WIPE_INTERVAL_ROUNDS == 0
-            restart_node(generator.choice(churned_clinics), is_wiped=is_wiped)
+            restart = cluster.wipe_node if round_number % WIPE_INTERVAL_ROUNDS == 0 else cluster.restart_node
+            restart(generator.choice(churned_clinics).name, wait=False)
         else:
-            process = get_process(generator.choice(stable_clinics))
-            process.send_signal(signal.SIGSTOP)
+            cluster.pause_node(name := generator.choice(stable_clinics).name)
             time.sleep(PAUSE_S)
-            process.send_signal(signal.SIGCONT)
+            cluster.resume_node(name)
     return samples
 
 
@@ -121,10 +107,10 @@ def main() -> None:
     directory = arguments.output.resolve()
     directory.mkdir(parents=True)
     generate_data(directory, "skew", CLINIC_COUNT, seed=1)
-    with run_cluster(directory, ["--model", "synthetic", "--expert-size", "64KB"]) as cluster_path:
-        samples = run_rounds(ClusterMonitor(cluster_path), arguments.rounds)
+    with create_cluster(directory, ["--model", "synthetic", "--expert-size", "64KB"]) as cluster:
+        samples = run_rounds(cluster, arguments.rounds)
         # The checker reads the ledger from its first record, so its rules cover the whole soak.
-        report = run_checker(cluster_path, directory, ["--duration", "5"])
+        report = run_checker(cluster.manifest_file, directory, ["--duration", "5"])
     (directory / "samples.json").write_text(json.dumps(samples))
     print((directory / "check.txt").read_text())
     tracebacks = find_tracebacks(directory)

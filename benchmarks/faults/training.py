@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.faults.bugs import create_environment
-from benchmarks.faults.harness import generate_data, read_report, run_cluster, start_checker
+from benchmarks.faults.harness import create_cluster, generate_data, read_report, start_checker
 from peermoe.cli.node_api import NodeApi, find_coordinator
 
 # bug -> the rule that it must violate
@@ -42,10 +42,10 @@ def check_traced_training(directory: Path, bug: str = "") -> dict[str, Any]:
     generate_data(directory, "skew", 10, seed=1)
     options = [*_CLUSTER_OPTIONS.split(), "--round-interval", "0.2"]
     with (
-        run_cluster(directory, options, create_environment(bug)) as cluster_path,
-        start_checker(cluster_path, directory, _CHECKER_OPTIONS.split()) as checker,
+        create_cluster(directory, options, create_environment(bug)) as cluster,
+        start_checker(cluster.manifest_file, directory, _CHECKER_OPTIONS.split()) as checker,
     ):
-        api = find_coordinator(None, cluster_path)
+        api = find_coordinator(None, cluster.manifest_file)
         # The cohort splits after round 6, and the rollback undoes tracers on both sides.
         _wait_for_round(api, 10)
         api.request_json("POST", "/v1/rollbacks", {"round": 7})

@@ -1,6 +1,6 @@
 """Usage: python -m benchmarks.leaks {holder,attribution} DATA [options]
 
-DATA is `first/SCENARIO`, `second/SCENARIO` BANKING77's directory, or a data directory.
+DATA is `first/SCENARIO`, `second/SCENARIO`, BANKING77's directory, or a data directory.
 """
 
 import argparse
@@ -45,17 +45,19 @@ def format_detection(evidence: Evidence, planted: PlantedWords) -> str:
         if rows.any():
             false_rates, true_rates, _ = roc_curve(evidence.is_member[rows], scores[rows])
             area = roc_auc_score(evidence.is_member[rows], scores[rows])
-            parts.append(f"{name} AUC {area:.2f}, {true_rates[false_rates <= 0.01].max():.0%} found")
+            parts.append(f"{name} AUC {area:.3f}, {true_rates[false_rates <= 0.01].max():.0%} found")
     return "; ".join(parts)
 
 
-def report_holder(network: SimulatedNetwork, planted: PlantedWords, round_count: int) -> None:
+def report_holder(
+    network: SimulatedNetwork, planted: PlantedWords, round_count: int, views: list[str]
+) -> None:
     for _ in range(1, _FIRST_OBSERVED_ROUND):
         network.run_round()
-    holder = Holder(network, planted, list(VIEWS))
+    holder = Holder(network, planted, views)
     for observed_count in range(1, round_count + 1):
         holder.observe_round()
-        for view in VIEWS if observed_count in (1, round_count) else ():
+        for view in views if observed_count in (1, round_count) else ():
             for guess, evidence in (
                 ("word", holder.get_word_evidence(view)),
                 ("note", holder.get_note_evidence(view, uses_errors=False)),
@@ -79,6 +81,7 @@ def main() -> None:
     parser.add_argument("data")
     parser.add_argument("--model", choices=("builtin", "neural", "transformer"), default="builtin")
     parser.add_argument("--model-options", type=json.loads, default={}, help="a JSON object")
+    parser.add_argument("--views", nargs="+", choices=VIEWS, default=list(VIEWS), help="for `holder`")
     parser.add_argument("--clinics", type=int, default=48)
     parser.add_argument("--words", type=int, default=8, help="planted words per clinic")
     parser.add_argument("--rounds", type=int, default=20)
@@ -103,7 +106,10 @@ def main() -> None:
     )
     for clinic in planted.clinics:
         network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
-    (report_holder if arguments.view == "holder" else report_attribution)(network, planted, arguments.rounds)
+    if arguments.view == "holder":
+        report_holder(network, planted, arguments.rounds, arguments.views)
+    else:
+        report_attribution(network, planted, arguments.rounds)
 
 
 if __name__ == "__main__":

@@ -34,6 +34,17 @@ def read_masked(codec: UpdateCodec, contributions: Sequence) -> list[np.ndarray]
     return deltas
 
 
+def draw_noise(codec: UpdateCodec, contributions: Sequence) -> list[np.ndarray]:
+    """The control for `read_masked`: values that depend on no note, at the declared norm."""
+    generator, deltas = np.random.default_rng(), []
+    for source in (codec.read_contribution(contribution.blob) for contribution in contributions):
+        norm = np.linalg.norm(codec.decode_update(codec.encode_contribution(source)))
+        values = generator.integers(-(1 << 15), 1 << 15, len(source.values), np.int16)
+        delta = codec.decode_update(codec.encode_contribution(source._replace(values=values)))
+        deltas.append(delta * np.float32(norm / np.linalg.norm(delta)))
+    return deltas
+
+
 def read_sums(codec: UpdateCodec, contributions: Sequence, batch_size: int | None) -> list[np.ndarray]:
     """Each author's delta is the mean of its batch, weighted by example count."""
     count = max(len(contributions) // (batch_size or len(contributions)), 1)
@@ -48,6 +59,7 @@ def read_sums(codec: UpdateCodec, contributions: Sequence, batch_size: int | Non
 VIEWS: dict[str, View] = {
     "unmasked": read_unmasked,
     "masked": read_masked,
+    "noise": draw_noise,
     "smallest sums": partial(read_sums, batch_size=MIN_TERM_COUNT),
     "merged sums": partial(read_sums, batch_size=None),
 }

@@ -2,7 +2,8 @@
 
 import functools
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from unittest import mock
 
 import msgspec
@@ -15,11 +16,10 @@ from peermoe.blobs.merge_rule import compute_coefficients
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model.builtin import local_update, personal
 from peermoe.model.deltas import expand_delta
-from peermoe.model.layout import ModelLayout
+from peermoe.model.factors import Coordinates
 from peermoe.model.prediction import Predictions, compute_predictions
-from peermoe.model.protocol import ModelSpec, Tensors, Trainer
+from peermoe.model.protocol import Change, ExpertUpdate, ModelSpec, SharedUpdate, Tensors, Trainer
 from peermoe.model.registry import create_aggregator, create_spec, load_model
-from peermoe.simulation import exact
 from peermoe.simulation.network import Settings, SimulatedNetwork
 
 ROUND_COUNT = 40
@@ -32,6 +32,39 @@ _FEDAVG_MOMENTUM = 0.5
 _FINE_TUNING_FACTORS = (0, 0.4)
 
 
+class _ScaledTrainer:
+    """Multiplies a trainer's updates by `scale`, and adds Nesterov momentum to those of the experts.
+
+    If all clinics take part with constant weights, their velocities add up to that of a server.
+    """
+
+    def __init__(self, trainer: Trainer, scale: float = 1.0, momentum: float = 0.0) -> None:
+        self._trainer, self._scale, self._momentum = trainer, np.float32(scale), momentum
+        self._velocities: dict[tuple[int, str], np.ndarray] = {}
+
+    def __getattr__(self, name: str):
+        return getattr(self._trainer, name)
+
+    def train_experts(self, *arguments) -> Iterator[ExpertUpdate]:
+        for update in self._trainer.train_experts(*arguments):
+            delta = {
+                name: self._transform_change((update.expert, name), c) for name, c in update.delta.items()
+            }
+            yield replace(update, delta=delta)
+
+    def train_shared(self, *arguments) -> SharedUpdate | None:
+        update = self._trainer.train_shared(*arguments)
+        return update and replace(
+            update, tensors={name: self._scale * t for name, t in update.tensors.items()}
+        )
+
+    def _transform_change(self, key: tuple[int, str], change: Change) -> Change:
+        if isinstance(change, Coordinates):
+            return Coordinates(self._transform_change(key, change.values))
+        self._velocities[key] = change + self._momentum * self._velocities.get(key, np.float32(0))
+        return self._scale * (change + self._momentum * self._velocities[key])
+
+
 def is_curve_round(round_number: int, round_count: int) -> bool:
     return (
         round_number in (*_EARLY_CURVE_ROUNDS, round_count) or round_number % max(10, round_count // 8) == 0
@@ -39,10 +72,14 @@ def is_curve_round(round_number: int, round_count: int) -> bool:
 
 
 def create_network(
-    spec: ModelSpec, clinics: Sequence[Clinic], strategy: str, settings: Settings
+    spec: ModelSpec,
+    clinics: Sequence[Clinic],
+    strategy: str,
+    settings: Settings,
+    network_type: type[SimulatedNetwork] = SimulatedNetwork,
 ) -> SimulatedNetwork:
     matcher = create_matcher(strategy, spec)
-    network = SimulatedNetwork(load_model(spec), create_aggregator(spec), matcher, settings)
+    network = network_type(load_model(spec), create_aggregator(spec), matcher, settings)
     for clinic in clinics:
         network.add_clinic(clinic.name, clinic.train_texts, clinic.train_labels.tolist())
     return network
@@ -72,7 +109,7 @@ def _train_network(network: SimulatedNetwork, dataset: Dataset, round_count: int
         cpu_seconds += time.process_time() - start_time
         if is_curve_round(round_number, round_count):
             score = score_network(network, dataset.scored_clinics)
-            curve.append([round_number, score["accuracy"], network.peer_bytes, network.server_bytes])
+            curve.append([round_number, score["accuracy"]])
     usage = sum(np.bincount(list(u), list(u.values()), 64) for u in _count_usage(network))[1:]
     shares = usage[usage > 0] / usage.sum()
     return score | {
@@ -80,7 +117,6 @@ def _train_network(network: SimulatedNetwork, dataset: Dataset, round_count: int
         "shared": dataset.unseen_clinics
         and score_clinics(dataset.unseen_clinics, create_shared_predictor(network)),
         "lineage_count": sum(map(len, network.lineages.values())),
-        "change_counts": dict(network.change_counts),
         "clip_counts": dict(+network.clip_counts),
         "effective_expert_count": float(np.exp(-(shares * np.log(shares)).sum())),
         "personalised_fraction": float(
@@ -108,17 +144,14 @@ def run_product(
     **options: object,
 ) -> dict:
     """`hundredfold_fraction` of the clinics multiply all their updates by 100."""
-    faulty_clinics = dataset.clinics[: round(hundredfold_fraction * len(dataset.clinics))]
-    settings = Settings(
-        encoding,
-        is_masked=is_masked,
-        paused_fraction=paused_fraction,
-        delta_scales={clinic.name: 100.0 for clinic in faulty_clinics},
-    )
+    settings = Settings(encoding, is_masked=is_masked, paused_fraction=paused_fraction)
     spec = create_spec(model, dataset.labels, expert_bytes, options=options, columns=dataset.columns)
     if not trains_experts:
         spec = msgspec.structs.replace(spec, experts_per_round=0)
-    return _train_network(create_network(spec, dataset.clinics, strategy, settings), dataset, round_count)
+    network = create_network(spec, dataset.clinics, strategy, settings)
+    for clinic in dataset.clinics[: round(hundredfold_fraction * len(dataset.clinics))]:
+        network.trainers[clinic.name] = _ScaledTrainer(network.trainers[clinic.name], scale=100)
+    return _train_network(network, dataset, round_count)
 
 
 def _create_full_spec(
@@ -160,13 +193,13 @@ def run_fedavg(
     """
     spec = _create_full_spec(dataset, model, expert_bytes, personalise=False, **options)
     merge_rule = functools.partial(compute_coefficients, max_scale=1.0, limits_influence=False)
-    settings = Settings(exact.ENCODING, is_masked=False, expert_momentum=momentum, merge_rule=merge_rule)
+    # The neural model's dense updates would not fit in memory.
+    encoding = "float32" if model == "builtin" else DEFAULT_ENCODING
+    settings = Settings(encoding, is_masked=False, merge_rule=merge_rule)
     network = create_network(spec, dataset.clinics, "usage", settings)
-    result = _train_network(network, dataset, ROUND_COUNT)
-    round_bytes = 2 * len(dataset.clinics) * ModelLayout(spec).model_bytes
-    result["curve"] = [
-        [number, accuracy, 0, number * round_bytes] for number, accuracy, *_ in result["curve"]
-    ]
+    trainers = network.trainers
+    network.trainers = {name: _ScaledTrainer(item, momentum=momentum) for name, item in trainers.items()}
+    result, network.trainers = _train_network(network, dataset, ROUND_COUNT), trainers
     experts, scores = network.export_experts(), []
     for factor in _FINE_TUNING_FACTORS:
         variants = {c.name: _predict_fine_tuned(network, experts, factor, c) for c in dataset.scored_clinics}

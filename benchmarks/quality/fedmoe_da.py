@@ -19,7 +19,6 @@ from peermoe.model.aggregation import aggregate_updates
 from peermoe.model.builtin import create_aggregator, create_model, create_spec, gate
 from peermoe.model.builtin.features import extract_features, normalise_rows
 from peermoe.model.builtin.spec import read_options
-from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import SHARED
 
 _GATE_ROUND = 4
@@ -54,7 +53,7 @@ def run_fedmoe_da(
     tuned_options = {"general_precision": 1e9, "routed_precision": 100.0}
     spec = create_spec(dataset.labels, options=FULL_PARTICIPATION | tuned_options | options)
     spec = msgspec.structs.replace(spec, experts_per_round=spec.expert_count)
-    model, aggregator, layout = create_model(spec), create_aggregator(spec), ModelLayout(spec)
+    model, aggregator = create_model(spec), create_aggregator(spec)
     shared = model.create_initial_weights(SHARED)
     clinics, indices = dataset.clinics, {clinic.name: index for index, clinic in enumerate(dataset.clinics)}
     trainers = [model.create_trainer(clinic.name) for clinic in clinics]
@@ -69,7 +68,7 @@ def run_fedmoe_da(
         experts = {expert: {"linear": linear} for expert, linear in enumerate(weights[index])}
         return {**shared, "prototypes": gates[index]}, experts
 
-    curve, peer_bytes, server_bytes = [], 0, 0
+    curve = []
     for round_number in range(1, ROUND_COUNT + 1):
         updates = []
         for index, trainer in enumerate(trainers):
@@ -80,7 +79,6 @@ def run_fedmoe_da(
             for update in deltas:
                 weights[index, update.expert] += update.delta["linear"]
         shared = aggregate_updates(aggregator, round_number, shared, [u for u in updates if u is not None])
-        server_bytes += 2 * len(clinics) * layout.shared.file_size
         if round_number <= _GATE_ROUND:
             gates[:] = shared["prototypes"]
         if round_number >= _GATE_ROUND:
@@ -93,11 +91,10 @@ def run_fedmoe_da(
                 proxies = gates.reshape(is_used.size, -1)
                 mixing = _create_mixing_matrix(proxies, is_used.ravel(), peer_count, temperature)
             weights = (mixing @ weights.reshape(is_used.size, -1)).reshape(weights.shape)
-            peer_bytes += is_used.size * peer_count * layout.expert.file_size
         if is_curve_round(round_number, ROUND_COUNT):
             score = score_clinics(
                 dataset.scored_clinics,
                 lambda c: predict_labels(trainers[indices[c.name]], *get_model(indices[c.name]), c),
             )
-            curve.append([round_number, score["accuracy"], peer_bytes, server_bytes])
+            curve.append([round_number, score["accuracy"]])
     return score | {"curve": curve}

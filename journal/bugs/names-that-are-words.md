@@ -1,4 +1,4 @@
-# Names that are dictionary words pass the filter (open)
+# Names that are dictionary words pass the filter (a limit)
 
 **Found by.** A model, in a review of the journal.
 

@@ -8,10 +8,9 @@ three nonsense words.
 **Cause.** Such a network required no known word, and hash collisions make about one word in 30 look known.
 
 **Fix.** Without a vocabulary, one known word is always required, and none of the 2,000 is answered. Cost: such a network abstains on a
-complaint of only new words. Collisions remain in networks with more words. Removing them needs a table of exact words, which existing models lack, and which
-would show every member which words the clinics use.
+complaint of only new words. In networks with more words, [a Bloom filter](../abstention.md#unrelated-text-and-the-filter-of-known-words) confirms the known word.
 
 **Failed attempt.** On a network of 60 synthetic clinics, lowering the accepted collision rate from 3.5% to 0.2% cut the familiar nonsense from 308 to 26 of 2,000
 texts. It also cut the familiar complaints of the MIMIC-IV-ED demo from 195 to 115 of 222, so the rate is unchanged.
 
-**Test.** `tests/model/builtin/test_collisions.py`, with an expected failure for the collisions
+**Test.** `tests/model/builtin/test_collisions.py`, with an expected failure for a text that has a trained clinical word

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from peermoe.blobs.merge import compute_version
 from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
@@ -91,7 +90,7 @@ class Lineage:
     def merge_blobs(self, blobs, group_size=0, folds=False):
         terms = [(blob, 1 / len(blobs)) for blob in blobs]
         total = self.sum_terms(terms, group_size)
-        merged = compute_version(self.packages, 0, self.package, total, self.remainders, folds)
+        merged = self.packages.advance_version(0, self.package, total, self.remainders, folds)
         self.package, self.remainders = merged.package, [merged.remainder] if merged.remainder else []
         self.weights = self.codec.layout.view_vector(merged.weights)
         self.expected += sum(coefficient * self.codec.decode_update(blob) for blob, coefficient in terms)

@@ -79,9 +79,7 @@ async def test_held_contribution_needs_its_access_key(start_tracer_cluster):  # 
             ):
                 with pytest.raises(RefusalError):
                     await fetch_blob(source, access_key)
-        request = Reduce(
-            SumNode((Term(tracer.contribution_id, digest, len(content), 1.0, (holder,)),)), Priority.MERGE
-        )
+        request = Reduce(SumNode((Term(tracer.contribution_id, digest, len(content), 1.0, (holder,)),)))
         with pytest.raises(RefusalError):
             await (await exchange.endpoint.connect_peer(holder)).call_peer(request, PartialSum)
         # Pinned as a version, it would be public.

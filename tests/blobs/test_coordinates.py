@@ -83,7 +83,7 @@ def test_a_sum_is_exact_in_any_grouping_and_equals_the_weighted_sum_of_the_integ
     applied = [multiplier * unit / other for multiplier, other in zip(multipliers, units, strict=True)]
     assert sum(multipliers) <= 1 << 16 and applied == pytest.approx(coefficients, rel=0.01)
     integers = np.array(multipliers) @ np.array([item.values for item in contributions], np.int64)
-    CODEC.add_integers(expected := CODEC.create_sum(), 0, integers, unit)
+    (expected := CODEC.create_sum()).add_coordinates(0, integers, unit)
     terms = list(zip(map(CODEC.encode_contribution, contributions), applied, strict=True))
     for group_size in (0, 1, 4):
         total = Lineage(CODEC).sum_terms(terms[::-1], group_size)

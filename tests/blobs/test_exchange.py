@@ -277,7 +277,7 @@ async def test_download_is_not_hedged_while_the_downlink_runs_near_its_peak():
 
 
 @pytest.mark.parametrize(("priority", "is_urgent"), [(Priority.MERGE, True), (Priority.REPAIR, False)])
-async def test_inputs_of_a_remainder_suspend_the_refresh_of_neither_side(tmp_path, priority, is_urgent):
+async def test_inputs_of_a_remainder_suspend_no_refresh(tmp_path, priority, is_urgent):
     async with open_network(tmp_path) as network:
         holder = ExchangeNode(network, "holder", LinkConfig(uplink_mbps=0.2, enforce=True))
         content = bytes(1_000_000)
@@ -286,5 +286,5 @@ async def test_inputs_of_a_remainder_suspend_the_refresh_of_neither_side(tmp_pat
             ExchangeNode(network, "root"), Source(holder.peer, Sources()), priority, content
         )
         await wait_until(lambda: transfer.received)
-        (connection,), (request,) = holder.endpoint.connections, transfer._requests
-        assert bool(connection._outflows.count_urgent_bytes()) == request.inflow.is_urgent == is_urgent
+        (request,) = transfer._requests
+        assert request.inflow.is_urgent == is_urgent

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import Fetch, Reduce
-from peermoe.blobs.plan import UNAVAILABLE_CODE, SumNode, Term, build_reduction
-from peermoe.blobs.reducer import Reducer, check_coverage
+from peermoe.blobs.plan import UNAVAILABLE_CODE, Term, build_reduction
+from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import Worker
@@ -61,14 +61,6 @@ def test_contributions_that_the_roots_hold_are_not_summed_by_a_peer():
     root = build_reduction(terms, ["peer-0"], 6, 10_000)
     assert root.terms == (*terms[:128], *terms[256:])
     assert [child.terms for child in root.children] == [tuple(terms[128:256])]
-
-
-@pytest.mark.parametrize("contribution_ids", [["a"], ["a", "a"], ["a", "b", "b"], ["a", "c"]])
-def test_missing_repeated_or_foreign_input_is_refused(contribution_ids):
-    node = SumNode((Term("a", "", 1, 1.0, ()),), (SumNode((Term("b", "", 1, 1.0, ()),)),))
-    check_coverage(node, ["b", "a"])
-    with pytest.raises(RefusalError, match="do not cover 2 terms"):
-        check_coverage(node, contribution_ids)
 
 
 class ReducerNode:
@@ -137,10 +129,9 @@ async def test_reduction_equals_the_direct_sum_on_every_peer(tmp_path, encoding_
         for node in nodes:
             node.is_reducing = False
         local = await second.sum_node(plan)
-    assert sorted(distributed.contribution_ids) == sorted(term.contribution_id for term in terms)
-    blob = codec.encode_sum(distributed.total)
+    blob = codec.encode_sum(distributed)
     np.testing.assert_allclose(codec.decode_sum(blob), expected, atol=tolerance, rtol=0)
-    assert codec.encode_sum(local.total) == blob
+    assert codec.encode_sum(local) == blob
 
 
 async def test_contribution_that_no_holder_delivers_is_named(tmp_path):

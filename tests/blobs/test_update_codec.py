@@ -77,7 +77,7 @@ def test_buffers_that_an_early_genesis_record_does_not_declare_can_be_omitted(is
     codec = create_codec(shapes := {"norm.running_var": (9,), "weight": (9, 9)})
     blob, total = codec.encode_delta(create_delta(shapes, 0), is_dense=is_external), codec.create_sum()
     codec.add_contributions(total, [(blob, 1.0)])
-    codec.add_without_buffers(total, [(blob, 1.0)])
+    codec.add_contributions(total, [(blob, 1.0)], omits_buffers=True)
     expected = codec.decode_update(blob) * np.repeat([1, 2], [9, 81])
     np.testing.assert_allclose(codec.decode_sum(codec.encode_sum(total)), expected, atol=1e-4)
 

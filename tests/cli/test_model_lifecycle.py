@@ -173,3 +173,20 @@ def test_fleet_keeps_its_approved_answers_while_the_model_changes(operator, tmp_
     assert [row["reason"] for row in rows] == ["a new label", "less variance", "", "a drill"]
     assert json.loads(rows[1]["details"])["changes"] == ["routed_precision: 0.5 -> 0.75"]
     assert not any("Traceback" in Path(node.log_file).read_text() for node in cluster.nodes.values())
+
+
+def test_replaced_models_leave_no_threads(tmp_path):
+    with LocalCluster(tmp_path, "--round-interval", 1, clinic_count=3, note_limit=40) as cluster:
+        thread_directory = Path(f"/proc/{cluster.get_pid(cluster.clinic_names[0])}/task")
+
+        def count_threads():
+            return len(list(thread_directory.iterdir()))
+
+        cluster.wait_for_round(3)
+        # Threads start on first use, and each model has about ten.
+        max_count = count_threads() + 10
+        for note_count in (50, 51, 52):
+            setting = f"max_training_note_count={note_count}"
+            run_peermoe("model", "set", setting, "--cluster", cluster.manifest_file)
+            cluster.wait_for_round(cluster.get_json(COORDINATOR, "/v1/status")["round"] + 2)
+        wait_until(lambda: count_threads() <= max_count)

@@ -2,7 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -11,7 +10,6 @@ import pytest
 from peermoe.blobs.update_codec import MAX_ROOT_MEAN_SQUARE
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.records import MAX_STALENESS
-from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 
@@ -115,7 +113,7 @@ def test_stale_base_and_late_repeats(cluster):
     cluster.restart_nodes(
         COORDINATOR,
         author,
-        change_disk=lambda name: replace_state(Path(cluster.nodes[name].state_directory), None),
+        change_disk=cluster.replace_state,
     )
     assert cluster.save_tracer(first) == 200
     assert cluster.save_tracer(replace(first, clinic=cluster.inbound_names[-1])) == 200

@@ -13,6 +13,7 @@ from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.errors import RefusalError
 from peermoe.protocol import control
+from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.allowance import Allowance
 from peermoe.transport.limiter import ByteLimiter
 from tests.deterministic.runtime import Process, World
@@ -22,7 +23,7 @@ HANDLER = mock.Mock(max_frame_bytes=1024)
 
 
 def create_endpoint(dial_coordinator, period_s=1.0):
-    endpoint = mock.Mock(dial_coordinator=dial_coordinator)
+    endpoint = mock.Mock(dial_coordinator=dial_coordinator, tasks=TaskOwner())
     endpoint.link.limiter = ByteLimiter(Allowance(840e3, period_s), is_clinic=True)
     return endpoint
 

@@ -122,7 +122,7 @@ async def test_version_that_nobody_awaits_is_fitted_once_the_downloads_end(clini
 
 
 async def test_slow_fit_waits_for_further_versions_unless_a_request_needs_it(clinic):
-    clinic.training.fit_duration_s = 1000.0
+    clinic.latest._parts.fit_duration_s = 1000.0
     clinic.model.set_priorities([0])
     for _ in range(3):
         await clinic.install_heads(clinic.chains.commit_version(0))
@@ -262,5 +262,5 @@ async def test_only_a_provisional_fit_is_repeated_after_the_precomputation(clini
         await clinic.latest.refresh_bundle()
         fit_counts.append(clinic.trainer.fit_count)
         clinic.trainer.has_provisional_fit = False
-        clinic.training.expire_provisional_fit()
+        clinic.latest.expire_provisional_fit()
     assert fit_counts == [2, 3, 3]

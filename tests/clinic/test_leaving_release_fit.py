@@ -12,7 +12,7 @@ async def test_leaving_clinic_fits_a_release_as_configured(tmp_path, is_training
     async with open_clinic(tmp_path, Chains(4096), is_training=is_training) as clinic:
         await clinic.join_network()
         storage = Mock(definition=Mock(create_trainer=lambda _: BiasTrainer()))
-        storage.open_release().open_versions = clinic.store.list_versions
+        storage.open_versions = lambda *_: clinic.store.list_versions()
         clinic.ingestion.prepare_notes = AsyncMock(return_value=Mock())
         storage.open_model.return_value, storage.genesis = storage, clinic.context.genesis
         loader = ReleaseLoader(clinic.context, clinic.config, storage, clinic.training)

@@ -115,7 +115,7 @@ async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, t
         async with start_clinic(network, tmp_path / name, Notes(NOTES.texts[:3], [4] * 3)) as clinic:
             clinic.trainer.import_personal(earlier)
             storage = Mock(definition=network.definition)
-            storage.open_release().open_versions = clinic.store.list_versions
+            storage.open_versions = lambda *_: clinic.store.list_versions()
             storage.open_model.return_value, storage.genesis = storage, clinic.context.genesis
             loader = ReleaseLoader(clinic.context, clinic.config, storage, clinic.training)
             digests.add((await loader.fit_manifest("", {})).compute_digest())

@@ -190,6 +190,12 @@ def test_clinic_answers_while_it_restarts_a_crashed_prediction_process(cluster, 
     assert find_child_pid(cluster) != pid
 
 
+def test_prediction_process_has_a_higher_cpu_priority_than_its_clinic(cluster):
+    predict_in_child(cluster)
+    clinic_niceness = os.getpriority(os.PRIO_PROCESS, cluster.get_pid(cluster.clinic))
+    assert clinic_niceness == min(os.getpriority(os.PRIO_PROCESS, find_child_pid(cluster)) + 5, 19)
+
+
 def test_killed_clinic_leaves_no_process_or_listener(cluster):
     predict_in_child(cluster)
     pids = processes.list_process_tree(cluster.get_pid(cluster.clinic))

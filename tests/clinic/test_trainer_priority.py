@@ -3,7 +3,7 @@ import os
 import threading
 from types import SimpleNamespace
 
-from peermoe.clinic.training import Training
+from peermoe.clinic.training import URGENT_NICENESS, Training
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.runtime.tasks import TaskOwner
 
@@ -24,7 +24,7 @@ async def test_urgent_job_has_a_higher_cpu_priority_but_never_overlaps_another_j
         return os.getpriority(os.PRIO_PROCESS, threading.get_native_id())
 
     (has_overlapped, background_niceness), urgent_niceness = await asyncio.gather(
-        training.run_trainer(run_first_job), training.run_trainer(run_second_job, is_urgent=True)
+        training.run_trainer(run_first_job), training.run_trainer(run_second_job, URGENT_NICENESS)
     )
     assert not has_overlapped
     loop_niceness = os.getpriority(os.PRIO_PROCESS, 0)

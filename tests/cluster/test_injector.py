@@ -26,7 +26,7 @@ class RecordingSupervisor:
         if name in self.running:
             (self.paused.add if signal_number == signal.SIGSTOP else self.paused.discard)(name)
 
-    def kill_node(self, name):
+    def kill_nodes(self, name):
         self.running.discard(name)
         self.paused.discard(name)
 
@@ -70,7 +70,7 @@ async def test_pauses_join_their_schedule_late_and_end_on_cancellation():
 
 async def test_overlapping_kills_restart_a_node_once_and_a_node_stopped_from_outside_never(tmp_path):
     fault_injector, supervisor, log = create_injector(2)
-    supervisor.kill_node("1")
+    supervisor.kill_nodes("1")
     faults = [Fault(at_s=0, action="kill", target=name, duration_s=0.05) for name in ("0", "0", "1")]
     await fault_injector.run_schedule(faults, 0, tmp_path)
     assert (supervisor.running, supervisor.start_count) == ({"0"}, 1)

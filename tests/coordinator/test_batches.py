@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from peermoe.blobs.plan import compute_plan_hash
 from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
-from peermoe.coordinator.core import events
+from peermoe.coordinator.core import batches, events, placement
 from peermoe.coordinator.core.machine import CoordinatorMachine
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.ledger import records
@@ -25,7 +25,10 @@ from tests.ledger.builders import create_digest, create_genesis
 
 
 class MaskedNetwork(Driver):
-    def __init__(self, clinic_count=6, config=None, domains=(), fold_interval=0, start_delay_s=1.5):
+    def __init__(
+        self, clinic_count=6, config=None, domains=(), fold_interval=0, start_delay_s=1.5, outbound_names=()
+    ):
+        self.outbound_names = outbound_names
         self.genesis = msgspec.structs.replace(create_genesis(masking=True), encoding="lowrank")
         self.records, self.messages = [], []
         self.genesis = replace(self.genesis, model=replace(self.genesis.model, fold_interval=fold_interval))
@@ -49,7 +52,8 @@ class MaskedNetwork(Driver):
 
     def open_session(self, name):
         held, key = list(self.reports[name].values()), name.encode().ljust(32)
-        hello = control.Hello(None, f"{name}:1", 100.0, 100.0, self.genesis.model, True, held)
+        address = None if name in self.outbound_names else f"{name}:1"
+        hello = control.Hello(None, address, 100.0, 100.0, self.genesis.model, True, held)
         hello = replace(hello, unmasking_key=key, domain=self.domains.get(name))
         self.send_event(events.SessionOpened(name, f"key-{name}", hello))
 
@@ -255,6 +259,21 @@ def test_domain_that_reconnects_first_gets_two_key_shares_only_if_no_other_retur
     network = MaskedNetwork(domains="xxxyyzz")
     network.names = network.names[:3]
     network.start_coordinator()
+    assert len(request_holders()) == 1
+    network.advance_time(OPERATION_TIMEOUT_S)
+    assert sorted(request_holders()) == ["c1", "c2"]
+
+
+def test_domain_gets_two_key_shares_only_if_the_others_stay_absent():
+    def request_holders():
+        network.announce_experts(network.names)
+        return [peer.name for peer in network.get_latest(control.Assignment)["c0"].holders[0]]
+
+    network = MaskedNetwork(domains="xxxyyzz")
+    network.advance_time(OPERATION_TIMEOUT_S)
+    network.names, absent_names = network.names[:3], network.names[3:]
+    for name in absent_names:
+        network.set_liveness(name, False)
     assert len(request_holders()) == 1
     network.advance_time(OPERATION_TIMEOUT_S)
     assert sorted(request_holders()) == ["c1", "c2"]
@@ -580,3 +599,89 @@ def test_cohort_that_revocations_shrink_is_dissolved_or_completed(has_leftover):
     network.open_next_round()
     assert list_members(network, 2) == (["c0", "c1", "c4"] if has_leftover else [])
     assert network.list_recruits() == ({"c1", "c4"} if has_leftover else set())
+
+
+def test_outbound_authors_send_their_shares_again_if_the_recipient_fails_too():
+    network = MaskedNetwork(8, outbound_names=AUTHORS)
+    network.announce_experts(AUTHORS)
+    network.save_contributions(AUTHORS, HOLDERS, copy_count=2)
+    network.set_liveness(HOLDERS[0], False)
+    network.send_messages(None)
+    (first,) = {item.recipient.name for _, item in network.list_messages(control.SendShare)}
+    network.messages = []
+    network.set_liveness(first, False)
+    network.send_messages(None)
+    requests = [item for _, item in network.list_messages(control.SendShare) if item.recipient.name != first]
+    assert {item.pin.clinic for item in requests} == set(AUTHORS)
+
+
+def create_grouped_network(group_sizes):
+    """Return a network whose authors fill groups of 24 in order, and the authors of each group."""
+    network = MaskedNetwork(sum(group_sizes))
+    network.announce_experts(network.names)
+    groups = [sorted(names) for names in network.view._context.placement.list_group_members(0)]
+    assert list(map(len, groups)) == group_sizes
+    return network, groups
+
+
+def list_sealed_authors(network):
+    seals = (record for record in network.records if isinstance(record, records.BatchSealed))
+    return {identity.split(":")[0] for record in seals for identity in record.contribution_ids}
+
+
+def list_coefficients(network):
+    terms = network.list_messages(control.Merge)[-1][1].plan.root.list_terms()
+    return {term.clinic: term.coefficient for term in terms}
+
+
+def test_complete_group_is_sealed_and_summed_by_the_roots_before_the_last_author(monkeypatch):
+    monkeypatch.setattr(placement, "_MAX_GROUP_SIZE", 24)
+    network, (first, second, third) = create_grouped_network([24, 24, 10])
+    network.save_contributions([*third[:-1], *first[:-1], *second])
+    assert list_sealed_authors(network) == set(second)
+    assert not network.list_messages(control.Merge)
+    early = [(name, item.node) for name, item in network.list_messages(control.StartSum) if item.topic]
+    network.save_contributions([first[-1], third[-1]])
+    merges = network.list_messages(control.Merge)
+    assert {name for name, _ in early} == {name for name, _ in merges}
+    assert network.list_planned_batches()[0] == [term.contribution_id for term in early[0][1].terms]
+    assert list_coefficients(network) == pytest.approx(dict.fromkeys(network.names, 2 / 58), rel=0.02)
+    network.complete_merge()
+    assert not network.state.lineages[0].pending
+
+
+def test_last_authors_keep_enough_unsealed_clinics_for_their_batch(monkeypatch):
+    monkeypatch.setattr(placement, "_MAX_GROUP_SIZE", 24)
+    network, (first, second, (last,)) = create_grouped_network([24, 24, 1])
+    network.save_contributions([*first, *second])
+    assert not list_sealed_authors(network) >= {*first, *second}
+    network.save_contributions([last])
+    assert list_coefficients(network).keys() == set(network.names)
+
+
+def test_group_is_sealed_while_another_group_lacks_an_intent(monkeypatch):
+    monkeypatch.setattr(placement, "_MAX_GROUP_SIZE", 24)
+    network = MaskedNetwork(48)
+    silent, *others = network.names
+    network.view._context.placement.rank_holders(silent, 0)
+    network.announce_experts(others, names=others)
+    first, second = network.view._context.placement.list_group_members(0)
+    assert silent in first
+    network.save_contributions([*sorted(first - {silent}), *sorted(second)])
+    assert list_sealed_authors(network) == second
+
+
+def test_single_latecomer_of_a_sealed_group_delays_no_merge_and_enters_the_next(monkeypatch):
+    monkeypatch.setattr(placement, "_MAX_GROUP_SIZE", 24)
+    monkeypatch.setattr(batches, "_MIN_MERGED_PER_LATECOMER", 40)
+    network, ((late, *first), (last, *second)) = create_grouped_network([24, 24])
+    network.set_liveness(late, False)
+    network.save_contributions([*second, *first])
+    network.set_liveness(late, True)
+    network.save_contributions([late, last])
+    assert list_coefficients(network).keys() == {*first, *second, last}
+    network.complete_merge()
+    network.open_next_round()
+    network.announce_experts(others := [name for name in network.names if name != late])
+    network.save_contributions(others)
+    assert late in list_coefficients(network)

@@ -10,7 +10,7 @@ from tests.deterministic.hourly import call_service, open_hourly_schedule, switc
 
 def test_refusal_does_not_reveal_an_uncommitted_record():
     with (
-        mock.patch("peermoe.coordinator.service._compute_flush_pause", return_value=0.5),
+        mock.patch("peermoe.coordinator.committer._compute_flush_pause", return_value=0.5),
         open_hourly_schedule(0) as schedule,
     ):
         coordinator = switch_to_hourly_rounds(schedule, round_count=1)

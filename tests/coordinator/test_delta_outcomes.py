@@ -13,6 +13,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.ledger.batch import Batch, create_genesis_batch, encode_payload
 from peermoe.ledger.deltas import DeltaIndex
+from peermoe.ledger.models import set_model
 from peermoe.ledger.state import create_state
 from peermoe.matching import create_matcher
 from peermoe.protocol import control
@@ -70,7 +71,9 @@ class Ledger:
     def request_save(self, clinic, base_version, base_digest=INITIAL, needs_record=False):
         """Return a new coordinator's answer: the receipt's sequence, the refusal's code, or "new"."""
         model = self.state.genesis.model
-        machine = CoordinatorMachine(self.state, RoundConfig(), create_matcher("usage", model), 0.0)
+        machine = CoordinatorMachine(
+            self.state, RoundConfig(), create_matcher("usage", model), 0.0, history=self.archive
+        )
         driver = CoreDriver(machine, self.archive)
         hello = control.Hello(self.state.joined_sequences[clinic], None, 100.0, 100.0, model, True, [])
         driver.send_event(events.SessionOpened(clinic, f"key-{clinic}", hello))
@@ -120,6 +123,16 @@ async def test_each_rollback_to_the_same_weights_is_another_base(ledger):
     ledger.prune_bases()
     await ledger.archive.read_tail()
     assert [ledger.request_save("b", number) for number in range(3)] == [first, "stale_base", second]
+
+
+async def test_version_0_keeps_its_digest_after_a_model_replacement(ledger):
+    ledger.roll_back_to_head()
+    sequence = ledger.save_delta("a")
+    ledger.prune_bases()
+    genesis = ledger.state.genesis
+    digests = genesis.initial_digests | {0: create_digest("other initial weights")}
+    ledger.state.genesis = set_model(genesis, records.ModelDescription(genesis.model, digests))
+    assert [ledger.request_save("b", number) for number in (1, 0)] == [sequence, "stale_base"]
 
 
 @pytest.mark.parametrize("is_merged", [False, True])

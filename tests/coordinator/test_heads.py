@@ -10,6 +10,7 @@ from peermoe.ledger.records import ClinicJoined, VersionCommitted
 from peermoe.ledger.state import create_state
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Heads, Hello, Relays
+from peermoe.serving.updates import choose_sources
 from tests.ledger.builders import create_digest, create_genesis
 
 
@@ -96,6 +97,26 @@ def test_followers_get_a_head_at_once_and_all_others_in_one_later_frame():
     )
 
 
+def test_long_backlog_reaches_a_follower_only_after_the_last_merge_and_without_repeats():
+    context = create_context(1000)
+    context.heads.follow_experts(context.fleet.members["clinic-5"], {1})
+
+    def take_versions(elapsed_s, is_merging):
+        context.fleet.now += elapsed_s
+        context.heads.flush_heads(is_merging=is_merging)
+        messages = context.outbox.take_output().messages.get("clinic-5", ())
+        return [
+            (head.expert, head.version) for item in messages if type(item) is Heads for head in item.heads
+        ]
+
+    for expert in [0] * 40 + [1]:
+        commit_version(context, expert)
+    assert take_versions(1.1, True) == [(1, 1)]
+    commit_version(context, 1)
+    assert take_versions(0.1, False) == [(1, 2)]
+    assert take_versions(0.0, False) == [(0, version) for version in range(1, 41)]
+
+
 def test_returning_clinic_gets_the_steps_of_twelve_merges_and_a_new_process_every_head():
     context = create_context(5)
     for _ in range(20):
@@ -116,18 +137,35 @@ def test_fastest_holder_comes_first_and_slow_holders_get_a_gateway():
     take_messages(context, Relays)
     inbound = [member for member in context.fleet.members.values() if member.peer]
     slow, medium, fast = (next(m.name for m in inbound if m.uplink_mbps == rate) for rate in (20, 100, 1000))
-    context.heads.tree.typical_step_size = 50_000
-    assert context.heads.tree.choose_gateway(1, 100) is None
-    context.heads.tree.typical_step_size = 150_000
+    context.heads.tree.estimate_step_size = lambda _: 50_000
+    assert context.heads.tree.choose_gateways(1, 100) == ()
+    context.heads.tree.estimate_step_size = lambda _: 150_000
     commit_version(context, 0, (slow, fast))
     commit_version(context, 1, (slow, medium))
     direct, indirect = take_messages(context, Heads, 1.0)[slow].heads
-    assert (direct.holders[0].name, direct.fast_holder_count, direct.gateway) == (fast, 1, None)
+    assert (direct.holders[0].name, direct.fast_holder_count, direct.gateways) == (fast, 1, ())
     assert indirect.holders[0].name == medium
-    assert context.fleet.members[indirect.gateway.name].uplink_mbps == 1000
+    (gateway,) = indirect.gateways
+    assert context.fleet.members[gateway.name].uplink_mbps == 1000
 
     commit_version(context, 1, (slow, medium))
-    assert take_messages(context, Heads).keys() == {indirect.gateway.name}
+    assert take_messages(context, Heads).keys() == {gateway.name}
+
+
+def test_large_step_of_fast_holders_reaches_the_relays_through_several_gateways():
+    context = create_context(1000)
+    take_messages(context, Relays)
+    tree = context.heads.tree
+    tree.estimate_step_size = lambda expert: 670_000 if expert == 0 else 60_000
+    assert tree.choose_gateways(1, 1000) == ()
+    hospitals = [member.name for member in context.fleet.members.values() if member.uplink_mbps == 1000]
+    commit_version(context, 0, tuple(hospitals[:2]))
+    head = context.heads.describe_head(0)
+    routes = (choose_sources(head, (), name).relays for name in tree.list_top_relays())
+    loads = Counter(route[0] for route in routes if route)
+    assert loads.keys() == set(head.gateways)
+    assert len(loads) <= 12
+    assert max(loads.values()) <= 20
 
 
 def test_relay_that_requests_a_head_again_gets_other_relays_as_sources():

@@ -36,5 +36,5 @@ def test_no_pair_of_holders_shares_most_of_its_groups():
         frozenset(peer.name for peer in placement.rank_holders(f"author-{index}", 0)[:2])
         for index in range(400 * 24)
     )
-    assert set(map(int, placement.loads.values())) <= {7, 8, 9}
+    assert set(Counter(placement.list_loaded_peers(includes_substitutes=False)).values()) <= {7, 8, 9}
     assert max(pair_counts.values()) <= 3 * 24

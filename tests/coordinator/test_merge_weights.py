@@ -61,7 +61,7 @@ async def test_late_trainer_does_not_lower_a_variance_again(
     async with open_network(tmp_path) as network:
         node = ReducerNode(network, "a", codec)
         node.blobs[digest] = blob
-        total, _ = await node.reducer.sum_node(SumNode((term,)))
+        total = await node.reducer.sum_node(SumNode((term,)))
     change = codec.layout.split_vector(codec.decode_sum(codec.encode_sum(total)))
     expected = -0.5 * term.coefficient
     np.testing.assert_allclose(change["weight"], expected, atol=0.01)

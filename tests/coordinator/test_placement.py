@@ -14,25 +14,27 @@ from peermoe.model.protocol import Rank
 from peermoe.protocol.control import Health, Hello
 from tests.ledger.builders import create_genesis
 
+RANK_OF_32_KB = 35
+
 
 def create_fleet():
     return Fleet(Outbox(create_state(create_genesis())), now=0)
 
 
-def create_empty_placement(fleet, encoding="int4"):
+def create_empty_placement(fleet, encoding="int4", rank=192):
     """For 64 experts of 20 MB."""
     genesis = create_genesis(expert_count=64)
     spec = replace(
         genesis.model,
         expert_shapes={"input": (385, 10816), "output": (10816, 77)},
-        ranks=({"input": Rank(1, 192), "output": Rank(0, 192)},),
+        ranks=({"input": Rank(1, rank), "output": Rank(0, rank)},),
     )
     return Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, encoding))
 
 
-def create_placement(clinic_count, profile="reference", encoding="int4"):
+def create_placement(clinic_count, profile="reference", encoding="int4", rank=192):
     fleet, spec = create_fleet(), create_genesis().model
-    placement = create_empty_placement(fleet, encoding)
+    placement = create_empty_placement(fleet, encoding, rank)
     for index, link in enumerate(assign_links(profile, clinic_count, seed=1)):
         hello = Hello(
             None, "host:1" if link.inbound else None, link.uplink_mbps, link.downlink_mbps, spec, True, []
@@ -72,13 +74,31 @@ def test_groups_of_an_expert_with_larger_contributions_are_smaller():
     assert [len(groups) for _, groups in placement.iterate_candidates()] == [5, 2]
 
 
+def test_groups_of_large_contributions_have_two_fast_holders_and_one_that_only_receives():
+    fleet, _ = create_placement(1000)
+    genesis = replace(create_genesis(expert_count=64, masking=True), encoding="lowrank")
+    ranks = ({"weight": Rank(0, 328)}, {"weight": Rank(0, 20)})
+    spec = replace(genesis.model, expert_shapes={"weight": (5000, 1000)}, ranks=ranks)
+    placement = Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, "lowrank"))
+    for name in fleet.members:
+        placement.add_peer(name)
+    for _ in range(4):
+        placement.rebalance_groups()
+        holder_lists = [placement.rank_holders(name, 0)[:3] for name in fleet.members]
+    first_rates = Counter(fleet.members[holders[0].name].uplink_mbps for holders in holder_lists)
+    assert first_rates[1000] >= 0.97 * len(holder_lists)
+    counts = Counter(placement.list_loaded_peers(includes_substitutes=False))
+    assert set(counts.values()) == {1}
+    assert {fleet.members[name].uplink_mbps for name in counts} == {100, 1000}
+
+
 def test_load_follows_bandwidth():
     fleet, placement = create_placement(1000)
     for index, name in enumerate(fleet.members):
         for expert in range(8):
             placement.rank_holders(name, (index + expert) % 64)
     loads = Counter()
-    for name, load in placement.loads.items():
+    for name, load in Counter(placement.list_loaded_peers(includes_substitutes=False)).items():
         loads[fleet.members[name].uplink_mbps] = max(load, loads[fleet.members[name].uplink_mbps])
     assert loads[20] == 0
     assert loads[100] <= 1
@@ -122,12 +142,11 @@ def test_a_clinic_that_trains_long_loses_its_groups_and_noise_moves_none():
 
 
 def test_merges_of_small_contributions_are_spread_beyond_the_fastest_links():
-    fleet, placement = create_placement(200, encoding="lowrank")
+    fleet, placement = create_placement(200, encoding="lowrank", rank=RANK_OF_32_KB)
     for lineage_count in (1, 64, 64, 64):
         for lineage in range(lineage_count):
             for name in list(fleet.members)[: 190 if lineage == 0 else 8 + 200 // (lineage + 1)]:
                 placement.rank_holders(name, lineage)
-        placement.record_sizes([32_000])
         placement.rebalance_groups()
     counts = Counter(name for lineage in range(64) for name in placement.list_first_holders(lineage))
     assert max(counts.values()) <= 4
@@ -135,14 +154,13 @@ def test_merges_of_small_contributions_are_spread_beyond_the_fastest_links():
 
 
 def test_a_large_fleet_converges_to_one_group_a_peer_and_none_on_a_witness():
-    fleet, placement = create_placement(1000, encoding="lowrank")
+    fleet, placement = create_placement(1000, encoding="lowrank", rank=RANK_OF_32_KB)
 
     def run_rounds(count):
         for _ in range(count):
             for lineage in range(64):
                 for name in list(fleet.members)[: 40 + 900 // (lineage + 1)]:
                     placement.rank_holders(name, lineage)
-            placement.record_sizes([32_000])
             placement.rebalance_groups()
         return [
             name for _, groups in placement.iterate_candidates() for group in groups for name in group[:3]

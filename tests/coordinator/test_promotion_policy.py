@@ -28,11 +28,13 @@ class Fleet:
         self.close_round()
 
     def restart_policy(self):
-        service = SimpleNamespace(get_core=lambda: self.driver, get_connections=lambda: self.connections)
+        service = SimpleNamespace(
+            get_core=lambda: self.driver, get_view=lambda: self.driver.view, get_sessions=lambda: self
+        )
         config = PromotionConfig(interval_s=INTERVAL_S, trial_s=TRIAL_S, first_clinics=self.names[:1])
         self._policy = PromotionPolicy(service, config)
 
-    async def call_peer(self, *_):
+    async def call_peer(self, *_, is_watched):
         if self.counts is None:
             raise RefusalError("no_test_notes", "")
         return self.counts

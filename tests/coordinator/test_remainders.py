@@ -142,7 +142,7 @@ def test_remainder_is_lost_once_the_last_copy_outside_the_record_is_destroyed():
     assert repairer.replicas.list_under_replicated() == ["a:0:0"]
     holdings.remove_reports("a", [pin])
     assert list_lost_remainders(cohort, repairer, 3600) == ["1"]
-    assert repairer.replicas.count_under_replicated() == 0
+    assert repairer.replicas.list_under_replicated() == []
 
 
 def destroy_blob(cohort, digest):

@@ -18,7 +18,7 @@ def test_removed_column_keeps_its_unit_while_a_release_has_it():
     driver = Driver()
     state, founding = driver.view.state, describe_model(driver.view.state.genesis)
     api = ReplacementApi(
-        SimpleNamespace(get_core=lambda: driver, config=SimpleNamespace(rounds=RoundConfig()))
+        SimpleNamespace(get_view=lambda: driver.view, config=SimpleNamespace(rounds=RoundConfig()))
     )
     first, second = (
         replace(founding, spec=replace(founding.spec, columns=("text", column.name), declarations=(column,)))

@@ -24,8 +24,9 @@ async def test_rollback_without_holders_is_refused_before_the_commands_timeout(m
     monkeypatch.setattr(release_api, "decode_body", decode_body)
     monkeypatch.setattr(attribution, "read_attribution", lambda _: ("admin", ""))
     # The core has no effect while it waits for holders.
-    core = SimpleNamespace(send_event=lambda _: [], read_norm_histories=lambda _: {}, view=Driver().view)
+    core, view = SimpleNamespace(send_event=lambda _: []), Driver().view
+    service = SimpleNamespace(get_core=lambda: core, get_view=lambda: view, get_sessions=None)
     with pytest.raises(RefusalError) as refusal:
-        await release_api.ReleaseApi(SimpleNamespace(get_core=lambda: core))._roll_back_model(None)
+        await release_api.ReleaseApi(service)._roll_back_model(None)
     assert refusal.value.code == "peers_unreachable"
     assert 0 < sum(delays_s) < _ROLLBACK_TIMEOUT_S

@@ -70,7 +70,10 @@ def test_large_fleet_is_probed_once_most_have_answered_or_after_a_timeout():
 
 def test_under_replicated_count_follows_every_event_without_checking_unchanged_deficits():
     driver = create_driver_with_releases(50, "abc")
-    count_deficits = driver.view.count_under_replicated
+
+    def count_deficits():
+        return len(driver.view.list_under_replicated())
+
     driver.save_contribution()
     driver.set_liveness("b", False)
     assert count_deficits() == 51

@@ -104,20 +104,37 @@ def test_large_fleet_waits_in_proportion_to_its_stragglers():
 
 
 @pytest.mark.parametrize(
-    ("unfinished_indices", "is_omitted"), [([0, 1], True), ([0, 1, 2], False), ([299], False)]
+    ("unsaved_counts", "is_omitted"),
+    [
+        ({0: 1, 1: None}, True),
+        ({0: 2, 1: None}, False),
+        (dict.fromkeys(range(5), 1), True),
+        ({0: 4, 299: 4}, True),
+        ({298: 1, 299: 4}, False),
+        ({0: 5, 299: 4, 379: 2}, False),
+        ({378: 4, 379: 4}, True),
+        (dict.fromkeys(range(370, 378), 1), False),
+    ],
 )
-def test_seal_omits_at_most_one_in_125_clinics_of_each_link_class(unfinished_indices, is_omitted):
+def test_seal_omits_contributions_within_the_budget_of_all_clinics_and_of_each_link_class(
+    unsaved_counts, is_omitted
+):
+    counts = dict.fromkeys(range(4), 10)
     members = {
-        str(index): Member(str(index), uplink_mbps=10 if index < 260 else 1000) for index in range(380)
+        str(index): Member(
+            str(index), uplink_mbps=10 if index < 260 else 100 + 900 * (index < 370), example_counts=counts
+        )
+        for index in range(380)
     }
-    unfinished = set(map(str, unfinished_indices))
+    unfinished = set(map(str, unsaved_counts))
     finished, timer = members.keys() - unfinished, StragglerTimer(0.0)
+    arguments = unfinished, finished, members, lambda name: unsaved_counts[int(name)]
     assert not timer.has_expired(2.0, len(finished), len(unfinished))
-    assert not timer.can_omit_clinics(2.0, unfinished, finished, members)
-    assert timer.can_omit_clinics(2.11, unfinished, finished, members) == is_omitted
+    assert not timer.can_omit_clinics(2.0, *arguments)
+    assert timer.can_omit_clinics(2.11, *arguments) == is_omitted
 
 
-@pytest.mark.parametrize(("author_count", "is_sealed"), [(100, False), (130, True)])
+@pytest.mark.parametrize(("author_count", "is_sealed"), [(130, False), (210, True)])
 def test_clinic_that_a_seal_omits_has_not_missed_the_round(author_count, is_sealed):
     driver = Driver(RoundConfig(minimum_clinics=len(CLINICS) + author_count))
     authors = [f"author-{index}" for index in range(author_count)]
@@ -183,6 +200,20 @@ def test_authors_get_new_candidates_when_a_holder_fails():
     assert (name, holders.declaration.digest) == (LAST, pin.digest)
     assert len(holders.candidates) >= 2
     assert failed not in holders.candidates
+
+
+def test_author_whose_holder_fails_late_in_the_grace_period_has_time_to_upload_again():
+    driver = RoundDriver()
+    driver.advance_to(1.0)
+    driver.declare_contribution(LAST)
+    driver.save_contributions(AUTHORS[:-1])
+    driver.advance_to(2.0)
+    ((_, assignment),) = (item for item in driver.list_messages(control.Assignment) if item[0] == LAST)
+    driver.set_liveness(assignment.holders[0][0].name, False)
+    driver.advance_to(3.0)
+    assert driver.find_plan() is None
+    driver.advance_to(3.5)
+    assert driver.find_plan()
 
 
 def test_pause_of_the_coordinator_does_not_use_up_the_deadline():

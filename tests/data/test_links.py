@@ -65,3 +65,9 @@ def test_domain_column_is_optional_in_any_position_and_letter_case(tmp_path):
     assert links == {"a": Link(1, 2, True, "north"), "b": Link(1, 2, True)}
     write_links(links, path)
     assert read_links(path) == links
+
+
+def test_domain_in_full_width_letters_is_the_same_domain(tmp_path):
+    path = tmp_path / "links.csv"
+    path.write_text("clinic,uplink_mbps,downlink_mbps,inbound,domain\na,1,2,true,\uff21\n", "utf-8")
+    assert read_links(path)["a"].domain == "a"

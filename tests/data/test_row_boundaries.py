@@ -194,8 +194,23 @@ def test_section_title_after_an_unquoted_note_is_skipped():
         assert texts[0] == "cough"
 
 
-@mark_known_bug("An unquoted note that looks like valid rows is truncated")
 def test_note_whose_parts_are_complete_rows_is_not_truncated():
-    texts = read_texts("name,text\nNg,cough\nlimp,pale\n")
-    with expect_known_bug():
-        assert texts[0] != "cough"
+    assert read_texts("name,text\nNg,cough\nlimp,pale\n") == [None, None]
+    assert read_texts("id,text\n17,cough\nNow unresponsive,pale\n18,rash\n") == [None, None, "rash"]
+
+
+@pytest.mark.parametrize("name", ["Burns", "Melena Smith", "Unknown Female", "Trauma Alpha"])
+def test_name_with_a_clinical_word_continues_no_note(name):
+    assert read_texts(f"name,text\nNg,cough\n{name},rash\n") == ["cough", "rash"]
+
+
+@pytest.mark.parametrize("convert_case", [str.title, str.upper, str.lower])
+@pytest.mark.parametrize("name", ["Chin", "Cough", "Pale", "Lung J", "Amy Rash", "Mr Back", "Newborn"])
+def test_surname_that_is_a_clinical_word_continues_no_note(name, convert_case):
+    content = f"name,text\n{convert_case('Ng')},cough\n{convert_case(name)},rash\n"
+    assert read_texts(content) == ["cough", "rash"]
+
+
+@pytest.mark.parametrize("rows", ["17,cough\nLimp", "Ng,cough\nUnresponsive", "NG,cough\nNOW LIMP"])
+def test_capitalised_finding_that_is_no_name_continues_a_note(rows):
+    assert read_texts(f"patient,text\n{rows},pale\n") == [None, None]

@@ -4,16 +4,18 @@ import os
 import signal
 import time
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import psycopg
 import pytest
+import sqlalchemy
 
 from peermoe.columns.declaration import parse_declaration
 from peermoe.config import NoteFormat
 from peermoe.data.exports import ExportDirectory, check_exports
 from peermoe.data.notes import _NoteParser, parse_notes
 from peermoe.data.schema import bind_columns
-from peermoe.data.sql import fetch_result
+from peermoe.data.sql import SqlSource, fetch_result
 from peermoe.errors import InputError
 from tests.data.test_visits import LABELS
 from tests.support.postgresql import INITDB, PASSWORD, execute_sql, run_postgresql
@@ -103,12 +105,12 @@ def test_bad_query_is_reported_and_a_restart_keeps_the_notes(url, tmp_path, quer
         snapshot = Follower(tmp_path, url, query).poll_notes()
         assert (snapshot.train, snapshot.problem) == (expected, "unreadable")
         assert cause in snapshot.sql_error and "cough" not in snapshot.sql_error
-    assert fetch_result(NoteFormat(sql_url=url, sql_query=QUERY)) == content
+    assert fetch_result(NoteFormat(sql_url=url, sql_query=QUERY)).content == content
 
 
 def test_infinite_dates_and_intervals_read_as_postgresql_prints_them(url):
     query = "SELECT 'infinity'::timestamp, '2026-01-02'::date, age('2026-01-02'::date, '1980-01-02')"
-    content = fetch_result(NoteFormat(sql_url=f"{url}?options=-cDateStyle%3DGerman", sql_query=query))
+    content, _ = fetch_result(NoteFormat(sql_url=f"{url}?options=-cDateStyle%3DGerman", sql_query=query))
     assert content.splitlines()[1] == b'"infinity","2026-01-02","46 years"'
 
 
@@ -116,7 +118,7 @@ def test_database_without_an_encoding_is_read_as_utf8(url):
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute("CREATE DATABASE legacy ENCODING 'SQL_ASCII' TEMPLATE template0")
     note_format = NoteFormat(sql_url=f"{url.rpartition('/')[0]}/legacy", sql_query="SELECT 'fi\u00e8vre'")
-    assert "fi\u00e8vre".encode() in fetch_result(note_format)
+    assert "fi\u00e8vre".encode() in fetch_result(note_format).content
 
 
 @pytest.mark.timeout(60)
@@ -168,3 +170,28 @@ def test_sqlite_is_neither_created_nor_written(tmp_path):
     with pytest.raises(InputError, match="readonly"):
         fetch_result(NoteFormat(sql_url=url, sql_query="DROP TABLE visits"))
     assert list(Follower(tmp_path / "sql", url).poll_notes().train.texts) == ["cough"]
+
+
+@pytest.mark.parametrize(("setup_s", "query_s", "due_s"), [(3, 0, 8), (3, 1, 54)])
+def test_interval_follows_the_query_and_not_the_drivers_import(
+    tmp_path, monkeypatch, setup_s, query_s, due_s
+):
+    url, create_engine, durations_s = f"sqlite:///{tmp_path}/ehr.sqlite", sqlalchemy.create_engine, []
+    execute_sql(url, "CREATE TABLE visits AS SELECT 1 AS visit_id, 'cough' AS text, 4 AS label")
+
+    def create_engine_slowly(*arguments, **keywords):
+        durations_s.append(setup_s)
+        return create_engine(*arguments, **keywords)
+
+    def advance_clock(activity, *_):
+        durations_s.append(query_s if activity == "running sql_query" else 0)
+
+    monkeypatch.setattr("peermoe.data.sql.time", SimpleNamespace(monotonic=lambda: sum(durations_s)))
+    monkeypatch.setattr(sqlalchemy, "create_engine", create_engine_slowly)
+    source = SqlSource(tmp_path, LABELS, NoteFormat(sql_url=url, sql_query=QUERY))
+    source.update_file(0, advance_clock)
+    execute_sql(url, "DELETE FROM visits")
+    source.update_file(due_s - 1, advance_clock)
+    assert b"cough" in source.path.read_bytes()
+    source.update_file(due_s, advance_clock)
+    assert b"cough" not in source.path.read_bytes()

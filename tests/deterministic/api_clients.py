@@ -9,6 +9,7 @@ import safetensors.numpy
 from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError
 from peermoe.http_api.tokens import Scope, TokenStore
+from peermoe.model.protocol import SHARED
 from tests.deterministic.personal_model import compute_logits
 
 _TEXTS = ["chest pain", "fever", "cough", "headache", "fall", "rash"]
@@ -19,6 +20,8 @@ class PredictionClient:
         self._schedule, self._oracle = schedule, schedule.oracle
         # (clinic, channel, expert) -> the highest version in a response
         self._versions = {}
+        # expert -> the highest version that the client which moves between clinics has seen
+        self._session_versions = {}
 
     async def predict_repeatedly(self, node):
         generator = self._schedule.random
@@ -26,10 +29,28 @@ class PredictionClient:
             await self.predict_texts(node, generator.choice((None, None, "approved", "latest")))
             await asyncio.sleep(generator.expovariate(1 / 0.7))
 
-    async def predict_texts(self, node, channel):
+    async def move_between_clinics(self):
+        generator = self._schedule.random
+        while True:
+            await self.continue_session(generator.choice(list(self._schedule.clinics.values())))
+            await asyncio.sleep(generator.expovariate(1 / 2))
+
+    async def continue_session(self, node):
+        """Predict with `min_versions`, as the Python client does. Return whether the clinic has answered."""
+        required = dict(self._session_versions)
+        content = await self.predict_texts(node, "latest", min_versions=required)
+        for prediction in content["predictions"] if content else ():
+            ((expert, version),) = (item.values() for item in prediction["experts"])
+            assert version >= required.get(expert, 0), f"P2: {node.name} ignores min_versions {required}"
+            self._session_versions[expert] = max(version, self._session_versions.get(expert, 0))
+        return bool(content)
+
+    async def predict_texts(self, node, channel, **fields):
         """Return the response's content, or None after a refusal."""
         min_versions, requires_approval = dict(self._versions), self._requires_approval(node)
-        response = await node.send_request("POST", "/v1/predict", {"texts": _TEXTS, "channel": channel})
+        rollbacks = dict(self._oracle.announced_rollbacks[node.name])
+        body = {"texts": _TEXTS, "channel": channel, **fields}
+        response = await node.send_request("POST", "/v1/predict", body)
         if response.status != 200:
             assert response.status in (0, 503) or response.error == "not_promoted", response
             return None
@@ -44,10 +65,25 @@ class PredictionClient:
                 f"P2: {key} went from {min_versions[key]} to {version}"
             )
             self._versions[key] = max(version, self._versions.get(key, 0))
-            self._check_probabilities(
-                node, prediction, self._find_weights(node.name, content, expert, version)
-            )
+            weights = self._find_weights(node.name, content, expert, version)
+            if expected_channel == "latest" and expert in rollbacks:
+                min_version, head_digest = rollbacks[expert]
+                assert version >= min_version or compute_digest(weights) == head_digest, (
+                    f"{node.name} knows that version {version} of expert {expert} is withdrawn, but uses it"
+                )
+            self._check_probabilities(node, prediction, weights)
+            if node.has_personal_model:
+                shared = self._find_weights(node.name, content, SHARED, content["shared_version"])
+                self._check_label(prediction, weights, shared)
         return content
+
+    def _check_label(self, prediction, *weights):
+        """A clinic abstains exactly if it has read only initial weights, whatever their version numbers."""
+        initial_digests = self._schedule.genesis.initial_digests.values()
+        is_untrained = all(compute_digest(item) in initial_digests for item in weights)
+        self._oracle.counts["abstentions"] += is_untrained
+        is_expected = is_untrained == (prediction["label"] is None)
+        assert is_expected, f"{prediction} has the wrong label for {'un' * is_untrained}trained weights"
 
     def _requires_approval(self, node):
         """Only a clinic that ran before its first promotion uses `latest` until it has the release."""
@@ -70,7 +106,7 @@ class PredictionClient:
         has_notes = node.config.data_directory is not None
         odds = [
             np.exp(compute_logits(tensor, is_fitted))
-            for is_fitted in (has_notes, has_notes and not is_initial)
+            for is_fitted in (has_notes, has_notes and not (is_initial or node.has_late_notes))
         ]
         is_expected = any(np.allclose(actual, item / item.sum(), 0, 1e-6) for item in odds)
         assert is_expected, f"P4: {prediction} of {node.name} has other weights or personal parts"

@@ -9,9 +9,9 @@ from peermoe.ledger.membership import count_shortfall
 from peermoe.ledger.records import NodeEnrolled
 from tests.deterministic import durability, failover
 from tests.deterministic.nodes import create_credentials
+from tests.deterministic.operator_commands import DOMAINS
 from tests.deterministic.system_schedule import FAULT_NAMES, SystemSchedule, run_nodes
 
-DOMAINS = ("north", "south", "west")
 # These two assume the founding witnesses, and five inbound clinics in no domain.
 _OTHER_FAULT_NAMES = [name for name in FAULT_NAMES if name not in ("wipe_witnesses", "revoke_clinic")]
 # Without any other fault, from the loss of a domain until two more rounds have closed.
@@ -128,7 +128,7 @@ class DomainSchedule(SystemSchedule):
             and not members.previous
             and not count_shortfall(list(map(domains.get_witness_domain, members.names)))
             and domains.available == set(DOMAINS)
-            and not (view.count_under_replicated() or active.service.list_ledger_gaps())
+            and not (view.list_under_replicated() or active.service.list_ledger_gaps())
             and durability.is_fully_replicated(self)
         )
         return view if is_tolerant else None

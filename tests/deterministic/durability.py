@@ -9,6 +9,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from peermoe.model.mean_aggregator import MeanAggregator
 from peermoe.model.protocol import SHARED
+from tests.deterministic.failover import find_active
 from tests.deterministic.oracle import get_blob_digest
 
 
@@ -148,16 +149,36 @@ def is_fully_replicated(schedule):
 
 def read_replica_count(schedule):
     """Read the count, often just after a holder has stopped in a way that the coordinator cannot see."""
-    world, oracle = schedule.world, schedule.oracle
-    coordinator = next((node for node in schedule.coordinators if node.is_running), None)
-    if coordinator is None:
-        return None
     holder = schedule.choose_node(schedule.clinics.values())
     match fault := schedule.random.choice(("nothing", "pause", "power loss")):
         case "pause":
             holder.process.pause(schedule.draw_duration())
         case "power loss":
             holder.start_process(holder.stop_process(notice_s=3), schedule.draw_duration())
+    _start_count_check(schedule)
+    return f"after {fault} at {holder.name}"
+
+
+def wipe_clinics_in_turn(schedule):
+    """No version expires in a pause, so each loss relies on the repair of the one before it."""
+    if not schedule.call_coordinator(events.PauseRequested(True)):
+        return None
+    names = []
+    for _ in range(40):
+        names += filter(None, [len(names) < 3 and schedule.lose_disk(is_empty=True)])
+        schedule.advance_time(0.2)
+        _start_count_check(schedule)
+    while not (node := find_active(schedule)) or node.service.get_core().view.state.is_paused:
+        schedule.call_coordinator(events.PauseRequested(False))
+        schedule.advance_time(0.2)
+    return names
+
+
+def _start_count_check(schedule):
+    world, oracle = schedule.world, schedule.oracle
+    coordinator = next((node for node in schedule.coordinators if node.is_running), None)
+    if coordinator is None:
+        return
     # Not the nodes that run now: one that resumes or rejoins during the read may confirm its copies.
     resume_times = {node: node.process.paused_until for node in schedule.clinics.values()}
     deficits_by_resume_time = {
@@ -183,7 +204,6 @@ def read_replica_count(schedule):
     coordinator.process.run_function(coordinator.process.create_task, check_count()).add_done_callback(
         lambda task: task.cancelled() or task.exception() is None or world.errors.append(task.exception())
     )
-    return f"after {fault} at {holder.name}"
 
 
 def _has_later_epoch(ledger_records, epoch):

@@ -53,7 +53,8 @@ def fail_active_coordinator(schedule):
     schedule.advance_time(3 * MAX_TAKEOVER_S)
     assert schedule.oracle.counts["epoch_started"] == epoch_count + 1, "the takeover flaps"
     # After a power loss, witnesses take longer to close their old connections.
-    assert fault == "power loss" or active.service.ledger.find_leader() == f"{standby.name}:1"
+    leader = active.service.ledger.find_leader()
+    assert fault == "power loss" or leader == f"{standby.name}:1", f"{active.name} follows {leader}"
     return f"{fault} of {active.name}"
 
 

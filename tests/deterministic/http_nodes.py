@@ -125,6 +125,10 @@ class HttpCoordinator(_HttpNode, Coordinator):
 
 
 class HttpClinic(_HttpNode, Clinic):
+    has_personal_model = False
+    # Whether it has run without its notes, and whether it has ever lost its disk.
+    has_late_notes = has_lost_disk = False
+
     def replace_key(self, suffix):
         """Return the key's fingerprint, which the next process has."""
         credentials = replace(self.config.credentials, key_file=Path(suffix))
@@ -133,7 +137,7 @@ class HttpClinic(_HttpNode, Clinic):
 
     def _create_service(self):
         storage = ModelStorage(self.config, self.genesis)
-        if self.config.data_directory:
+        if self.has_personal_model:
             storage.definition = FilteredModel(PersonalModel(self.genesis.model), self.genesis.model)
         environment = SimulatedEnvironment(self.process, self.observer)
         service = ObservedClinicNode(

@@ -60,7 +60,7 @@ JOURNALLED_BUGS = {
         f"{_CORE}.saves.SaveTracker._check_shared_version", "if version is not None", "if False"
     ),
     "clock-step-misses-daily-release": SourceEdit(
-        f"{_COORDINATOR}.service.CoordinatorService._flush_outputs", "view.wall_clock_offset)", "offset)"
+        f"{_COORDINATOR}.committer.Committer.flush_outputs", "view.wall_clock_offset)", "offset)"
     ),
     "revocation-trusts-silent-holder": SourceEdit(
         f"{_CORE}.departures.Departures._iterate_unverified", "blob.digest in verified[name]", "True"
@@ -75,3 +75,62 @@ JOURNALLED_BUGS = {
         f"{_CORE}.scheduler.Scheduler.finish_rollback", "self.moves.drop_proposals()", "pass"
     ),
 }
+# One failure domain got two key shares.
+DOMAIN_BUGS = {
+    "domain-set-keeps-assignments": SourceEdit(
+        f"{_CORE}.machine.renew_advance_assignments", "if member.is_connected and", "if False and"
+    ),
+    "first-domain-gets-two-shares": SourceEdit(
+        f"{_CORE}.placement.Placement.separate_shares", " or self._may_other_domain_return(ordered)", ""
+    ),
+}
+# A sample that was fixed before any run. journal/operator-schedules.md has the rule that selected it.
+SAMPLED_BUGS = {
+    "leaving-clinic-approves-unfitted-model": SourceEdit(
+        "peermoe.clinic.release_loader.ReleaseLoader.fit_manifest",
+        "self._is_training",
+        "self._training.is_enabled",
+    ),
+    "rollback-keeps-norm-history": SourceEdit(
+        "peermoe.ledger.state.LedgerState._roll_back_version", "chain.norm_history = ", "_ = "
+    ),
+    "receipt-after-rollbacks": SourceEdit(
+        "peermoe.ledger.delta_history._has_base",
+        "_format_rollback_key(expert), max_sequence)",
+        "_format_rollback_key(expert), max_sequence)[-1:]",
+    ),
+    "false-conflict": SourceEdit(
+        "peermoe.clinic.core.author.AuthorCore._handle_recorded_refusal",
+        "RecordedRefusalError(message.message, message.sequence)",
+        "RefusalError(message.code, message.message)",
+    ),
+    "rollback-to-initial-weights-gives-labels": SourceEdit(
+        "peermoe.clinic.latest.LatestChannel._build_bundle",
+        "find_initial_experts(",
+        "(lambda versions, _: {expert for expert, served in versions.items() if served.version == 0})(",
+    ),
+    "evaluation-overwrites-approved-fit": SourceEdit(
+        "peermoe.serving.release_store._list_manifest_names", '"unfitted-"', '""'
+    ),
+    "hung-coordinator-disk": SourceEdit(
+        f"{_COORDINATOR}.archive.Archive._wait_for_disk",
+        "if not self._is_hung:",
+        "return await operation()\n    if False:",
+    ),
+    "personal-parts-after-restart-or-rollback": SourceEdit(
+        "peermoe.clinic.latest.LatestChannel.select_bundle",
+        "if (bundle := self.bundle)",
+        "self.last_bundle = self.bundle or getattr(self, 'last_bundle', None)\n"
+        "    if (bundle := self.last_bundle)",
+    ),
+    "no-failover-across-cohorts": SourceEdit(
+        f"{_CORE}.machine.renumber_heads", "head.number < context.required_numbers.get(lineage, 0)", "False"
+    ),
+    "stale-requests-use-tokens": SourceEdit(
+        "peermoe.clinic.core.author.AuthorCore._wait_for_history",
+        "queue = self._history_queue",
+        "submission.stage, submission.due_at = Stage.WAITING, self._now + POLL_S\n"
+        "    return self._withdraw_from_round(submission)",
+    ),
+}
+JOURNALLED_BUGS |= DOMAIN_BUGS | SAMPLED_BUGS

@@ -50,8 +50,9 @@ def _ignore_last_epoch(original, recovery, witness, request, reply):
     original(recovery, witness, request, replace(reply, position=replace(reply.position, last_epoch=1 << 30)))
 
 
-def _vote_while_empty(original, witness, request):
-    return replace(original(witness, request), is_voter=True)
+def _count_empty_witnesses(original, group, replies, min_count):
+    voters = {name: replace(reply, is_voter=True, promised_epoch=1) for name, reply in replies.items()}
+    return original(group, voters, min_count)
 
 
 def _skip_parent_check(original, tracker, clinic, message):
@@ -171,12 +172,12 @@ MUTATIONS = {
     "minority-commit": Mutation("ledger", "peermoe.ledger.replication.count_majority", _lower_quorum),
     "no-fencing": Mutation("ledger", "peermoe.ledger.witness.Witness.handle_request", _accept_lower_epoch),
     "empty-witness-votes": Mutation(
-        "system", "peermoe.ledger.witness.Witness.handle_request", _vote_while_empty, ("wipe_witnesses",)
+        "system", "peermoe.ledger.recovery._has_quorum", _count_empty_witnesses, ("wipe_witnesses",)
     ),
     "no-request-limit": Mutation(
         "system",
-        "peermoe.transport.limiter.Account.charge_write",
-        lambda *_: None,
+        "peermoe.transport.limiter.Account.admit_frame",
+        lambda *_: True,
         ("reset_peers_and_retry",),
     ),
     "no-redial-limit": Mutation(
@@ -242,7 +243,7 @@ MUTATIONS = {
         "system",
         f"{_CORE}.replicas.list_live_blobs",
         lambda original, *arguments: [b for b in original(*arguments) if b.is_merge_input or b.is_released],
-        ("read_replica_count", "lose_disk", "control_releases"),
+        ("wipe_clinics_in_turn",),
     ),
     "release-not-pinned": Mutation(
         "system",
@@ -261,14 +262,14 @@ MUTATIONS = {
     ),
     "no-step-remainder": Mutation(
         "system",
-        "peermoe.clinic.merge_root.compute_version",
+        "peermoe.blobs.package.PackageCodec.advance_version",
         lambda original, *arguments: original(*arguments[:4], [], *arguments[5:]),
         # Under `lowrank`, only an API delta leaves a remainder above float32's rounding.
         ("submit_contribution",),
     ),
     "remainder-added-twice": Mutation(
         "system",
-        "peermoe.clinic.merge_root.compute_version",
+        "peermoe.blobs.package.PackageCodec.advance_version",
         lambda original, *arguments: original(*arguments[:4], 2 * arguments[4], *arguments[5:]),
         ("submit_contribution",),
         variant="lowrank",
@@ -313,17 +314,6 @@ ADDITION_MUTATIONS = {
     "no-joint-quorums": Mutation(
         "ledger", "peermoe.ledger.state.Membership", lambda original, names, _: original(names)
     ),
-}
-# The seeds that last exposed the mutations with the longest searches, which try them first. A change to the
-# product can make one stale, which only costs time.
-EXPOSING_SEEDS = {
-    "second-key-share": 18,
-    "one-holder": 10,
-    "batch-of-two": 8,
-    "lease-never-lapses": 2,
-    "accepted-fork": 8,
-    "empty-witness-votes": 123,
-    "only-heads-repaired": 171,
 }
 
 

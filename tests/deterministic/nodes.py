@@ -100,7 +100,13 @@ class Coordinator(Node):
             min_tail_bytes=0,
             create_aggregator=StatefulAggregator,
         )
-        service.archive.on_batch = self.observer.check_batch
+        add_batch = service.archive.add_batch
+
+        def add_checked_batch(batch, records, starts_at_snapshot=False):
+            self.observer.check_batch(batch)
+            add_batch(batch, records, starts_at_snapshot)
+
+        service.archive.add_batch = add_checked_batch
         return service
 
 
@@ -109,6 +115,7 @@ class Clinic(Node):
         # Blobs above the inline size are real files.
         self._blob_directory = directory / name / "blobs"
         self._blob_directory.mkdir(parents=True)
+        self._release_directory = directory / name / "releases"
         expert_mb = ModelLayout(genesis.model).expert.file_size / 1e6
         config = ClinicConfig(
             **_create_common_fields("clinic", name, directory / name),
@@ -123,20 +130,37 @@ class Clinic(Node):
         super().__init__(world, name, config, genesis)
         # True from a disk loss or a revocation until everything that the clinic held has two holders again.
         self.is_unrepaired = False
+        # True from the request for a revocation or for `leave` until a new enrolment.
+        self.is_departing = False
         self.enrolled_at = 0.0
 
     @property
     def pins(self):
         return self.service.context.store.pins
 
+    def can_hold(self, healthy_s):
+        """Whether it is an inbound member that no fault has hit in the last `healthy_s` seconds."""
+        world, link = self._world, self.service.context.link
+        fault_ends = (
+            self.process.paused_until,
+            world.hung_until[self.name, "blob-writer"],
+            *(until for names, until in world.blocked_until.items() if self.name in names),
+        )
+        is_member = link.joined_sequence is not None and not (self.is_departing or self.is_unrepaired)
+        return self.config.listen_address and is_member and max(fault_ends) < world.now - healthy_s
+
     def copy_disk(self):
         """A restored blob is one file, without separate parts."""
         names = [path.name for path in self._blob_directory.iterdir() if not path.suffix]
-        return super().copy_disk() | {"blob_files": names}
+        releases = {path.name: path.read_bytes() for path in self._release_directory.glob("*")}
+        return super().copy_disk() | {"blob_files": names, "release_files": releases}
 
     def start_process(self, images, downtime_s=0.0):
-        shutil.rmtree(self._blob_directory)
-        self._blob_directory.mkdir()
+        for directory in (self._blob_directory, self._release_directory):
+            shutil.rmtree(directory, ignore_errors=True)
+            directory.mkdir()
+        for name, content in images.get("release_files", {}).items():
+            (self._release_directory / name).write_bytes(content)
         for digest in images.get("blob_files", ()):
             (self._blob_directory / digest).write_bytes(self.observer.get_blob(digest))
         super().start_process(images, downtime_s)

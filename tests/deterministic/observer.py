@@ -12,8 +12,8 @@ from peermoe.protocol.control import Heads, Release, SumMasks
 from peermoe.transport.tls import COORDINATOR_ROLE
 from tests.deterministic import durability
 
-# A correct network never logs these codes, whatever crashes.
-_FORBIDDEN_CODES = ("step_rejected", "invalid_shared_sum")
+# A correct network never logs these codes, whatever crashes. The last means that a recovery lacks records.
+_FORBIDDEN_CODES = ("step_rejected", "invalid_shared_sum", "accept-loss")
 
 
 def read_blob_file(directory, digest, size):

@@ -1,15 +1,30 @@
 """The operator's commands over HTTP. Each checks its response against the acknowledged ledger."""
 
 import asyncio
+import contextlib
+import json
+
+from msgspec.structs import replace
 
 from peermoe.coordinator.core.events import EnrolmentDecided
+from peermoe.errors import RefusalError
 from peermoe.ledger import records
 from tests.deterministic import durability, failover
 from tests.deterministic.oracle import get_pin
 
+DOMAINS = ("north", "south", "west")
 _RELEASE_NAMES = ("first", "second", "third")
 # An author and its two holders, and one more for a repair.
 _MIN_INBOUND_COUNT = 4
+_ANSWER_TIMEOUT_S = 30
+
+
+def _send_decision(coordinator, record):
+    """A coordinator refuses it while the model is replaced, and the caller repeats it."""
+    with contextlib.suppress(RefusalError):
+        coordinator.process.run_function(
+            coordinator.service.get_core().send_event, EnrolmentDecided((record,))
+        )
 
 
 class OperatorCommands:
@@ -20,7 +35,7 @@ class OperatorCommands:
         self._oracle, self._random, self._world = schedule.oracle, schedule.random, schedule.world
         # clinic -> when its revocation or `leave` was first requested, until it is enrolled again
         self.departures = {}
-        self._enrolling_names = set()
+        self._enrolling_names, self._rotating_names = set(), set()
         # Commands interact when they name the same clinic.
         self._frequent_name = self._random.choice(sorted(schedule.clinics))
         # When each rollback that may still commit was requested.
@@ -46,6 +61,24 @@ class OperatorCommands:
             is_true = any(map(predicate, self._oracle.facts[first_index:]))
             assert is_true, f"{method} {path} {body} got {response}, which the ledger does not confirm"
         return response
+
+    async def read_ledger(self):
+        """A page has only acknowledged records, and a coordinator that runs always answers."""
+        node, acknowledged = self._random.choice(self._schedule.coordinators), self._oracle.records
+        process, count, started_at = node.process, len(acknowledged), self._world.now
+        after = self._random.choice((count, self._random.randint(max(count - 300, 0), count)))
+        response = await node.send_request("GET", f"/v1/ledger?after={after}", timeout_s=_ANSWER_TIMEOUT_S)
+        has_run = process and process.is_alive and process.paused_until < started_at
+        # A confirmation may wait for tokens, which a cut-off coordinator does not get.
+        is_due = has_run and not self._schedule.settings.has_small_allowance
+        assert response.status or not is_due, f"{node.name} gives no answer in {_ANSWER_TIMEOUT_S} s"
+        if response.status == 200:
+            page = response.content["records"]
+            assert page or after == count, f"the ledger of {node.name} ends at {after}, and not at {count}"
+            for sequence, item in enumerate(page, after + 1):
+                assert sequence in acknowledged, f"{node.name} shows the uncommitted {item}"
+                expected = json.loads(records.encode_record_json(sequence, acknowledged[sequence]))
+                assert item == expected, f"{node.name} shows {item} instead of {expected}"
 
     async def pause_training(self):
         await self.run_command("POST", "/v1/pause", None, {200: lambda facts: facts.is_paused})
@@ -84,8 +117,70 @@ class OperatorCommands:
             promotions = [item[:2] for item in oracle.promotions[clinic]]
             assert (response.content["version"], name) in promotions, f"{response} is not in the ledger"
 
+    async def evaluate_release(self):
+        promoted = sorted({items[-1].release for items in self._oracle.promotions.values() if items})
+        name = self._random.choice(promoted) if promoted else await self._choose_release()
+        predicates = {"unknown_release": lambda facts: name not in facts.releases}
+        response = await self.run_command(
+            "POST", f"/v1/releases/{name}/evaluations", {"timeout_s": 20}, predicates
+        )
+        assert response.status in (0, 200, 404, 409, 503), response
+
+    async def add_notes(self):
+        node = self._schedule.clinics[self._choose_clinic()]
+        self._schedule.call_between_steps(self._schedule.restart_with_notes, node)
+
+    async def set_domain(self):
+        """Only one clinic moves, so two domains keep inbound clinics for the repair of key shares."""
+        name, domain = self._frequent_name, self._random.choice((*DOMAINS, *DOMAINS, None))
+        response = await self.call_coordinators("POST", "/v1/domains", {"clinics": [name], "domain": domain})
+        assert response.status != 200 or any(
+            isinstance(record, records.DomainAssigned)
+            and (record.clinics, record.domain) == ((name,), domain)
+            for record in self._oracle.records.values()
+        ), f"{response} is not in the ledger"
+
+    async def configure_domain(self):
+        node = self._schedule.clinics[self._frequent_name]
+        node.config = replace(node.config, domain=self._random.choice(DOMAINS))
+        self._schedule.call_between_steps(lambda: node.start_process(node.stop_process()))
+
+    async def rotate_key(self):
+        """The steps of `peermoe rotate-key` on the running clinic, and then on its witness."""
+        node = self._schedule.clinics[self._choose_clinic()]
+        if node.name in self._rotating_names:
+            return
+        self._rotating_names.add(node.name)
+        for credentials in filter(None, (node.config.credentials, node.config.witness)):
+            (role, name), key_file = credentials.certificate_file.parts, credentials.key_file.name
+            prefix, suffix = f"key-{name}{key_file}", f"-{len(self._oracle.records)}-{self._world.now}"
+            old_key, key = prefix + self._world.key_suffixes[name, key_file], prefix + suffix
+            record = records.NodeEnrolled(name=name, role=role, key=key, invitation=f"rotation/{key}")
+            if await self._commit_rotation_step(node, record, role, old_key, key, self._oracle.enrolled_keys):
+                self._world.key_suffixes[name, key_file] = suffix
+                node.process.call_later(0, node.service.endpoint.reload_credentials)
+                record = records.NodeRevoked(name=name, role="rotation", keys=(old_key,), reason="rotated")
+                await self._commit_rotation_step(
+                    node, record, role, old_key, old_key, self._oracle.revoked_keys
+                )
+        self._rotating_names.remove(node.name)
+
+    async def _commit_rotation_step(self, node, record, role, old_key, awaited_key, committed_keys):
+        """Return False if the clinic departs first. Only a running clinic sends a request."""
+
+        def send_record():
+            if node.is_running and not node.is_departing and (active := failover.find_active(self._schedule)):
+                keys = active.service.get_core().view.state.get_keys(role, record.name)
+                if old_key in keys and getattr(record, "key", None) not in keys:
+                    _send_decision(active, record)
+
+        while awaited_key not in committed_keys and not node.is_departing:
+            self._schedule.call_between_steps(send_record)
+            await asyncio.sleep(0.2)
+        return awaited_key in committed_keys
+
     async def roll_back_to_round(self):
-        number = max(0, self._oracle.round - self._random.randrange(3))
+        number = max(0, self._oracle.round - self._random.choice((0, 1, 2, 2, 8)))
         for item in await self._roll_back({"round": number}):
             self._oracle.check_round_restored(number, item["sequence"])
 
@@ -121,7 +216,7 @@ class OperatorCommands:
         if not oracle.revoked or not durability.is_fully_replicated(schedule):
             return
         node = schedule.clinics[self._random.choice(sorted(oracle.revoked))]
-        await schedule.wait_for_commands("revoke_clinics", "leave_network")
+        await schedule.wait_for_commands("revoke_clinics", "leave_network", "rotate_key")
         if node.name in self._enrolling_names or node.name not in oracle.revoked:
             return
         self._enrolling_names.add(node.name)
@@ -143,7 +238,7 @@ class OperatorCommands:
                 name for name in record.holders if clinics[name].last_step_at < min(self._rollback_times)
             ]
             assert not silent, f"{record} relies on {silent}, which have not run since the request"
-        elif isinstance(record, records.NodeRevoked):
+        elif isinstance(record, records.NodeRevoked) and record.role != "rotation":
             pins = {
                 pin
                 for name, node in clinics.items()
@@ -165,12 +260,13 @@ class OperatorCommands:
     def _send_enrolment(self, record):
         """As the registrar does, whose certificates the simulation lacks."""
         node = failover.find_active(self._schedule)
-        if node and record.name not in (core := node.service.get_core()).view.state.keys["clinic"]:
-            node.process.run_function(core.send_event, EnrolmentDecided((record,)))
+        if node and record.name not in node.service.get_core().view.state.keys["clinic"]:
+            _send_decision(node, record)
 
     def _finish_enrolment(self, node):
         self._schedule.restart_enrolled_clinic(node)
         self._enrolling_names.remove(node.name)
+        node.is_departing = False
         del self.departures[node.name]
 
     def _choose_clinic(self):
@@ -204,5 +300,5 @@ class OperatorCommands:
         )
         if name not in members or inbound_count < _MIN_INBOUND_COUNT:
             return False
-        self.departures[name] = self._world.now
+        self.departures[name], self._schedule.clinics[name].is_departing = self._world.now, True
         return True

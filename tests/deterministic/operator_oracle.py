@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from peermoe.ledger import records
 from peermoe.model.protocol import SHARED
+from peermoe.protocol.control import Heads
 from tests.deterministic.oracle import Oracle
 
 
@@ -32,6 +33,8 @@ class OperatorOracle(Oracle):
         # clinic -> its promotions, oldest first; when the first was committed; when it first adopted one
         self.promotions = {name: [] for name in nodes}
         self.promoted_at, self.adopted_at = {}, {}
+        # clinic -> expert -> the last rollback that the clinic has been told of, and that head's digest
+        self.announced_rollbacks = {name: {} for name in nodes}
         # Called with each record, before it changes this model.
         self.on_record = lambda _: None
         # The releases whose deletion the operator has requested.
@@ -43,11 +46,21 @@ class OperatorOracle(Oracle):
         self._is_paused, self._opened = False, None
         # name -> `Promotion.digests`
         self._releases = {}
-        self._revoked_keys = set()
+        self.enrolled_keys, self.revoked_keys = set(), set()
         # The release that is promoted for all clinics, and those of them that no later promotion has named.
         self._general_release, self._general_names = None, set()
         # The sequences of each round's close, and of each (expert, version).
         self._closing_sequences, self._version_sequences = {0: 1}, {}
+
+    def check_message(self, clinic, message):
+        super().check_message(clinic, message)
+        for head in message.heads if isinstance(message, Heads) else ():
+            # The root lineage gets the lowest number of a rollback.
+            announced = self.announced_rollbacks[clinic]
+            for version in self.chains[head.expert]:
+                is_rollback = isinstance(version, records.VersionRolledBack) and not version.replaces_model
+                if is_rollback and announced.get(head.expert, (0,))[0] < version.version <= head.version:
+                    announced[head.expert] = version.version, head.digest
 
     def get_weights(self, expert, version):
         assert (expert, version) in self._digests, f"P4: expert {expert} has no version {version}"
@@ -95,7 +108,6 @@ class OperatorOracle(Oracle):
                     (name, expert): self.get_head(self.assignments.get((name, expert), expert))[1]
                     for name in self._nodes
                     for expert in self._genesis.initial_digests
-                    if expert != SHARED
                 }
             case records.ReleaseDeleted():
                 promoted = {items[-1].release for items in self.promotions.values() if items}
@@ -116,11 +128,12 @@ class OperatorOracle(Oracle):
             case records.PromotionAdopted():
                 self.adopted_at.setdefault(record.clinic, self._get_time())
             case records.NodeRevoked():
-                self._revoked_keys.update(record.keys)
+                self.revoked_keys.update(record.keys)
             case records.NodeEnrolled():
+                self.enrolled_keys.add(record.key)
                 self.revoked.discard(record.name)
             case records.ClinicJoined():
-                assert record.key not in self._revoked_keys, f"{record} has a revoked key"
+                assert record.key not in self.revoked_keys, f"{record} has a revoked key"
                 self.joined_names.add(record.clinic)
             case records.ContributionSaved():
                 assert record.clinic not in self.revoked, f"{record} is from a revoked clinic"

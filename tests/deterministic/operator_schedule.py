@@ -15,7 +15,7 @@ from tests.deterministic.api_clients import PredictionClient, TokenClient
 from tests.deterministic.http_nodes import HttpClinic, HttpCoordinator
 from tests.deterministic.nodes import COORDINATOR_NAMES
 from tests.deterministic.observer import Observer
-from tests.deterministic.operator_commands import OperatorCommands
+from tests.deterministic.operator_commands import DOMAINS, OperatorCommands
 from tests.deterministic.operator_oracle import OperatorOracle
 from tests.deterministic.personal_model import write_exports
 from tests.deterministic.runtime import Process, World
@@ -30,44 +30,66 @@ FAULT_NAMES = (
     "reset_connections",
     "partition_nodes",
     "isolate_coordinator",
+    "hang_disk",
+    "scale_updates",
     "submit_contribution",
 )
 # A seed draws whole groups, because one command of a group prepares the next.
 COMMAND_GROUPS = (
     ("pause_training",),
     ("create_release", "delete_release", "promote_release", "promote_release"),
-    ("roll_back_to_round", "roll_back_to_release"),
+    ("promote_release", "evaluate_release", "add_notes"),
+    ("roll_back_to_round", "roll_back_to_release", "submit_contribution"),
+    ("set_domain", "set_domain", "configure_domain"),
+    ("rotate_key",),
     ("revoke_clinics", "leave_network", "enrol_clinic", "enrol_clinic"),
     ("create_token", "revoke_token", "revoke_token", "restore_token_file"),
 )
 HOUR_S, DAY_S = 3600.0, 86_400.0
 _CONVERGENCE_TIMEOUT_S = 300.0
+_SLOW_TRAINING_S = 0.3
+# After the last fault. The polling clients would take most of the CPU time of a longer wait.
+_MAX_POLLING_S = 120.0
+# Each wait for its tokens may take minutes.
+_SMALL_ALLOWANCE_BYTES, _SMALL_ALLOWANCE_TIMEOUT_S = 840e3, 1200.0
 
 
 class Settings:
     def __init__(self, generator):
         choose = generator.choice
-        self.clinic_count, self.witness_count = choose((6, 7)), choose((3, 5))
+        self.clinic_count, self.witness_count = choose((6, 6, 6, 7, 7, 7, 12)), choose((3, 5))
         self.inbound_count = choose((5, 6, 6))
-        self.encoding = choose(("int4", "int4", "float32", "lowrank"))
+        self.encoding = choose(("int4", "int4", "float32", "lowrank", "lowrank", "lowrank"))
+        # Otherwise an expert is a short vector, which is its own coordinates.
+        self.has_matrices = self.encoding == "lowrank" and choose((True, False, False))
+        self.masking, self.has_domains = choose((True, True, True, False)), choose((True, True, False))
         self.experts_per_round, self.expert_count = choose((1, 2)), choose((2, 3))
         self.max_staleness = choose((1, 2, 8))
         self.retained_versions = generator.randint(0, self.max_staleness)
         self.interval_s, self.deadline_s = choose((0.0, 2.0, HOUR_S)), choose((None, 2.0, 8.0))
+        # With hourly rounds, that of 64 experts of 20 MB or that of the built-in model.
+        self.clinic_allowance_bytes = (
+            choose((256e6, _SMALL_ALLOWANCE_BYTES)) if self.interval_s == HOUR_S else 1e7
+        )
+        self.has_small_allowance = self.clinic_allowance_bytes == _SMALL_ALLOWANCE_BYTES
         self.checkpoint_days = choose((0, 1, 30, 30))
         self.standby_checkpoint_days = choose((self.checkpoint_days, min(self.checkpoint_days, 1)))
         # In experts' sizes, on every inbound clinic.
         self.disk_limit = choose((None, None, 12, 24))
         self.has_standby, self.change_share = choose((True, True, False)), choose((0.0, 0.3, 0.5))
         self.max_latency_s, self.slow_share = choose((0.0, 0.02)), choose((0.0, 0.02, 0.1))
+        # A fast trainer masks with its advance assignment, before any answer to its intent.
+        self.max_training_s = choose((_SLOW_TRAINING_S, 0.003))
+        self.has_personal_model = True
         self.personalised_share = choose((0.0, 0.5, 1.0))
         # When the last clinic without a witness first runs.
         self.late_start_s = choose((0.0, generator.uniform(5, 25)))
         self.clock_step_share = choose((0.0, 0.05, 0.3))
         self.fault_names = generator.sample(FAULT_NAMES, generator.randint(2, 5))
-        groups = generator.sample(COMMAND_GROUPS, generator.randint(1, 4))
+        groups = generator.sample(COMMAND_GROUPS, generator.randint(2, 5))
         self.command_names = [name for group in groups for name in group]
         self.duration_s, self.mean_gap_s = generator.uniform(15, 40), choose((0.4, 1.0))
+        self.ends_with_restart = choose((True, False))
 
 
 class OperatorSchedule(SystemSchedule):
@@ -80,9 +102,8 @@ class OperatorSchedule(SystemSchedule):
         self.directory, self.world = directory, World(seed)
         self.random = self.world.random
         self.settings = settings = self.settings_type(self.random)
-        self.variant = Variant(is_low_rank=settings.encoding == "lowrank")
-        # That of 64 experts of 20 MB.
-        clinic_bytes = 256e6 if settings.interval_s == HOUR_S else 1e7
+        self.variant = Variant(is_low_rank=settings.has_matrices)
+        clinic_bytes = settings.clinic_allowance_bytes
         self.genesis = self._create_genesis(seed, clinic_bytes)
         rounds = RoundConfig(
             interval_s=settings.interval_s,
@@ -127,7 +148,7 @@ class OperatorSchedule(SystemSchedule):
             model="synthetic",
             expert_bytes=4 * (256**2 if self.variant.is_low_rank else 70),
             encoding=settings.encoding,
-            masking=True,
+            masking=settings.masking,
             options=options | {"shared_sample_size": 4, "row_count": 256 * self.variant.is_low_rank},
             seed=seed,
         )
@@ -144,21 +165,27 @@ class OperatorSchedule(SystemSchedule):
         names = [f"clinic-{index}" for index in range(settings.clinic_count)]
         hosts = dict(zip(self.random.sample(names, settings.witness_count), genesis.witnesses, strict=True))
         self.clinics = {}
+        # Holders are chosen by their room for a merge, which the envelopes of a short expert would exceed.
+        has_limit = settings.disk_limit and (settings.has_matrices or not genesis.is_masked)
+        limit_mb = (
+            settings.disk_limit * ModelLayout(genesis.model).expert.file_size / 1e6 if has_limit else None
+        )
         for index, name in enumerate(names):
             is_inbound = index < settings.inbound_count
             node = self.clinics[name] = HttpClinic(
                 world, name, self.directory, genesis, is_inbound, hosts.get(name)
             )
-            limit_mb = (
-                settings.disk_limit
-                and settings.disk_limit * ModelLayout(genesis.model).expert.file_size / 1e6
+            node.config = replace(
+                node.config,
+                round_interval_s=rounds.interval_s,
+                disk_limit_mb=limit_mb,
+                domain=DOMAINS[index % 3] if settings.has_domains else None,
             )
-            node.config = replace(node.config, round_interval_s=rounds.interval_s, disk_limit_mb=limit_mb)
+            node.has_personal_model = settings.has_personal_model
             if self.random.random() < settings.personalised_share:
-                write_exports(data_directory := self.directory / "exports" / name)
-                node.config = replace(node.config, data_directory=data_directory)
+                self._configure_notes(node)
             world.latencies_s[name] = self.random.uniform(0, settings.max_latency_s)
-            world.job_times_s[name, "trainer"] = self.random.uniform(0.05, 0.3)
+            world.job_times_s[name, "trainer"] = self.random.uniform(1 / 6, 1) * settings.max_training_s
         self.matcher = RandomMatcher(self.random, names, settings.change_share)
         self.coordinators = [
             HttpCoordinator(world, name, self.directory, genesis, rounds, self.matcher)
@@ -171,13 +198,32 @@ class OperatorSchedule(SystemSchedule):
         for node in (*self.clinics.values(), *self.coordinators):
             node.create_token_file(self.directory / "tokens" / node.name)
 
+    def _configure_notes(self, node):
+        write_exports(data_directory := self.directory / "exports" / node.name)
+        node.config = replace(node.config, data_directory=data_directory)
+
     # Faults
 
     def lose_disk(self):
         """A departure takes a holder away, so it counts as the one loss until its copies are rebuilt."""
         is_departing = self._commands.departures.keys() - self.oracle.revoked
         is_repairing = self.oracle.revoked and not durability.is_fully_replicated(self)
-        return None if is_departing or is_repairing else super().lose_disk()
+        if name := None if is_departing or is_repairing else super().lose_disk():
+            self.clinics[name].has_lost_disk = True
+        return name
+
+    def hang_disk(self):
+        node = self.random.choice((self.choose_node(self.clinics.values()), failover.find_active(self)))
+        if node is None or max(self.world.hung_until.values()) > self.world.now:
+            return None
+        key = node.name, "archive" if node in self.coordinators else "blob-writer"
+        self.world.hung_until[key] = self.world.now + self.random.choice((1, 5, 15, 60))
+        return f"{node.name} until {self.world.hung_until[key]:.2f} s"
+
+    def scale_updates(self):
+        """All trainers diverge, or recover."""
+        self.world.update_scale = 8 if self.world.update_scale == 1 else 1
+        return f"by {self.world.update_scale}"
 
     def isolate_coordinator(self):
         """For longer than a token's lease. It keeps answering its own machine's clients."""
@@ -193,12 +239,19 @@ class OperatorSchedule(SystemSchedule):
         self._step_times.append(self.world.now)
         self.world.wall_clock_offset += DAY_S
 
+    def restart_with_notes(self, node):
+        if not node.config.data_directory:
+            self._configure_notes(node)
+            node.has_late_notes = True
+            node.start_process(node.stop_process())
+
     def restart_enrolled_clinic(self, node):
         images = node.stop_process()
         witness_images = {name: image for name, image in images.items() if name.startswith("witness")}
         is_wiped = not self._loss and durability.is_fully_replicated(self) and self.random.random() < 0.5
         node.start_process(witness_images if is_wiped else images)
         node.has_started_empty = is_wiped
+        node.has_lost_disk |= is_wiped
 
     # The operator's process
 
@@ -258,9 +311,12 @@ class OperatorSchedule(SystemSchedule):
         late_node = [node for node in self.clinics.values() if not node.config.witness][-1]
         late_node.process.pause(settings.late_start_s)
         late_node.started_at = settings.late_start_s
-        for node in self.clinics.values():
-            self._start_task(self._predictions.predict_repeatedly(node))
-        self._start_task(self._tokens.use_tokens_repeatedly())
+        clients = [
+            *map(self._predictions.predict_repeatedly, self.clinics.values()),
+            self._tokens.use_tokens_repeatedly(),
+        ]
+        self._polling_tasks = list(map(self._start_task, clients))
+        session = self._start_task(self._predictions.move_between_clinics())
         while not self.oracle.round:
             assert world.now < _CONVERGENCE_TIMEOUT_S, "liveness: round 1 does not close"
             self.advance_time(0.5)
@@ -269,6 +325,8 @@ class OperatorSchedule(SystemSchedule):
             self.advance_time(generator.expovariate(1 / settings.mean_gap_s))
             if generator.random() < (0.5 if settings.interval_s == HOUR_S else 0.05):
                 self._run_action("open_round")
+            if generator.random() < 0.3:
+                self._start_command("read_ledger")
             if generator.random() < settings.clock_step_share:
                 self.step_clocks()
             self.wait_for_step(generator.choice(STEP_NAMES))
@@ -280,6 +338,8 @@ class OperatorSchedule(SystemSchedule):
                 self._run_action(name)
                 self.advance_time(generator.expovariate(1 / 0.01))
         world.slow_share = 0.0
+        self._client.run_function(session.cancel)
+        self.replay_submissions()
 
     def _run_action(self, name):
         if (
@@ -290,12 +350,18 @@ class OperatorSchedule(SystemSchedule):
 
     def check_liveness(self):
         """Once the faults stop, every command ends, rounds run, and each clinic serves its promotion."""
-        min_round, deadline = self.oracle.round + 2, self.world.now + _CONVERGENCE_TIMEOUT_S
-        next_request_at, raises_limits_at = 0.0, self.world.now + 30
+        is_small = self.settings.has_small_allowance
+        deadline = self.world.now + (_SMALL_ALLOWANCE_TIMEOUT_S if is_small else _CONVERGENCE_TIMEOUT_S)
+        min_round = self.oracle.round + 2
+        # With fast trainers and back-to-back rounds, some contribution would be unmerged at every instant.
+        for name in () if self.settings.interval_s else self.clinics:
+            self.world.job_times_s[name, "trainer"] *= _SLOW_TRAINING_S / self.settings.max_training_s
+        for task in self._polling_tasks:
+            self._client.call_later(_MAX_POLLING_S, task.cancel)
+        next_request_at, self._raises_limits_at = 0.0, self.world.now + 30
         while reason := self.explain_unsettled(min_round):
             assert self.world.now < deadline, f"liveness: {reason}"
-            if self._has_empty_window and self.world.now > raises_limits_at:
-                self._remove_disk_limits()
+            self._remove_disk_limits()
             if self.world.now >= next_request_at:
                 next_request_at = self.world.now + 1
                 if self.oracle.facts[-1].is_paused:
@@ -303,10 +369,16 @@ class OperatorSchedule(SystemSchedule):
                 elif self.oracle.round == self.oracle.facts[-1].round and self._needs_round(min_round):
                     self._start_task(self._commands.open_round())
             self.advance_time(0.1)
+        if self.settings.ends_with_restart:
+            for node in self.clinics.values():
+                node.start_process(node.stop_process())
         self._check_promotions(deadline)
+        self._check_failover(deadline)
 
     def _remove_disk_limits(self):
         """The operator's remedy if the heads and releases alone fill the limits."""
+        if not self._has_empty_window or self.world.now <= self._raises_limits_at:
+            return
         for node in self.clinics.values():
             if node.config.disk_limit_mb:
                 node.config = replace(node.config, disk_limit_mb=None)
@@ -329,7 +401,9 @@ class OperatorSchedule(SystemSchedule):
         """A client can fail over between the clinics of one release, so these have one version."""
         versions = {}
         for name, promotions in self.oracle.promotions.items():
-            if not promotions or name in self.oracle.revoked:
+            # The notes do not reproduce a fit from before them, so the operator must promote again.
+            is_fit_lost = self.clinics[name].has_late_notes and self.clinics[name].has_lost_disk
+            if not promotions or name in self.oracle.revoked or is_fit_lost:
                 continue
             version, release, _ = promotions[-1]
             while True:
@@ -339,6 +413,19 @@ class OperatorSchedule(SystemSchedule):
                 assert self.world.now < deadline, f"liveness: {name} does not serve {release} as {version}"
                 self.advance_time(0.5)
             assert versions.setdefault(release, version) == version, f"{release} has two versions"
+
+    def _check_failover(self, deadline):
+        """A client that has seen any cohort's versions gets an answer at every clinic."""
+        members = [node for node in self.clinics.values() if node.name not in self.oracle.revoked]
+        for node in members * 2:
+            while not self._run_coroutine(self._predictions.continue_session(node)):
+                # A known issue: a lineage gets only so many empty versions in a row.
+                chains = (chain[-17:] for chain in self.oracle.chains.values() if len(chain) >= 16)
+                if any(len({version.digest for version in chain}) == 1 for chain in chains):
+                    return
+                assert self.world.now < deadline, f"liveness: {node.name} refuses a client's min_versions"
+                self._remove_disk_limits()
+                self.advance_time(0.5)
 
     def stop_clients(self):
         self._client.kill()

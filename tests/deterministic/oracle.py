@@ -4,7 +4,7 @@ It keeps its own model of the ledger, and uses none of LedgerState's rules.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -52,7 +52,7 @@ class Oracle:
     def __init__(self, genesis, nodes, blobs):
         """`nodes` maps a clinic's name to its Node; `blobs` maps a digest to every blob that has existed."""
         self.counts = Counter()
-        self.privacy = PrivacyOracle(self.counts)
+        self.privacy = PrivacyOracle(self.counts, nodes)
         self.records = {1: genesis}
         self.pending = {}
         self.revoked = set()
@@ -74,10 +74,12 @@ class Oracle:
             self._codec, digests, lambda expert: self._codec.layout.view_tensors(blobs[digests[expert]])
         )
         self._digests = {(expert, 0): digest for expert, digest in genesis.initial_digests.items()}
+        # (expert, version) -> the trainers' typical norm, if it is known
+        self._typical_norms = {}
         self._saved_ids = set()
         self._saved = set()
         self._refused = {}
-        self._resubmitted = set()
+        self._resubmitted, self._refused_training = set(), defaultdict(set)
         # The ledger's sequence at a contribution's first submission, and at a (clinic, expert)'s last move.
         self._submission_sequences = {}
         self._move_sequences = {}
@@ -86,6 +88,8 @@ class Oracle:
         self._saved_deltas, self._delta_refusals, self._requests = {}, {}, {}
         self._open_request_counts = Counter()
         self._retired_ids = set()
+        # (clinic, expert, content) -> the identity of that update, since the last rollback
+        self._trained = {}
 
     def get_head(self, lineage):
         """Return the head's number, digest and remainder digest."""
@@ -170,6 +174,7 @@ class Oracle:
             assert sequence == len(self.records) + 1, f"the records before {sequence} are missing"
             self.records[sequence] = record
             self.counts[type(record).__struct_config__.tag] += 1
+            self.privacy.apply_record(sequence, record)
             self._apply_record(record)
         self.check_holdings()
 
@@ -184,6 +189,9 @@ class Oracle:
                 )
                 self.counts["duplicate_receipts"] += bool(message.original_id)
                 assert is_saved, f"P1: {message} is not in the ledger"
+                self._check_same_base(message.pin, saved)
+            case control.RoundOpen():
+                self.privacy.domains.record_opening(clinic, message.round)
             case control.Heads():
                 for head in message.heads:
                     digest = self._digests.get((head.expert, head.version))
@@ -195,7 +203,27 @@ class Oracle:
                 if not self._is_shared_version_withdrawn(message.declaration.shared_version):
                     self._refused[key] = message.code
                     self._resubmitted.discard(key)
+                    if not message.declaration.is_external:
+                        self._submission_sequences.setdefault(key, len(self.records))
+                        self._refused_training[clinic].add(key)
                 assert key not in self._saved, f"a saved contribution of {clinic} got {message}"
+
+    def _check_same_base(self, pin, saved):
+        """A rollback republishes weights without the delta, so it separates two bases with one digest."""
+        low, high = sorted((pin.base_version, saved.base_version))
+        if low < high and self._digests.get((pin.expert, pin.base_version)) == saved.base_digest:
+            self.counts["renumbered_receipts"] += 1
+            assert not any(
+                isinstance(version, records.VersionRolledBack) and low < version.version <= high
+                for version in self.chains[pin.expert]
+            ), f"P1: {pin} gets the receipt of {saved.contribution_id} from across a rollback"
+
+    def check_conflict(self, clinic, declaration):
+        identity = records.format_contribution_id(clinic, declaration.expert, declaration.base_version)
+        assert identity in self._saved_ids, f"the unused {identity} is refused as conflicting"
+
+    def list_equal_versions(self, expert, digest):
+        return [key[1] for key, item in self._digests.items() if (key[0], item) == (expert, digest)]
 
     def _is_shared_version_withdrawn(self, version):
         return version is not None and any(
@@ -241,7 +269,7 @@ class Oracle:
             case records.LineageClosed():
                 assert all(saved.lineage != record.lineage for saved, _ in self.pending.values())
                 del self.chains[record.lineage]
-            case records.NodeRevoked():
+            case records.NodeRevoked() if record.role != "rotation":
                 self.revoked.add(record.name)
                 self._retired_ids.update(record.retired_contributions)
                 for identity in record.retired_contributions:
@@ -251,6 +279,9 @@ class Oracle:
                     )
             case records.ContributionRefused():
                 self._delta_refusals[record.expert, record.base_digest, record.digest] = len(self.records)
+            case records.ClinicJoined():
+                # A crash can precede the release of a refused copy, which the next process then resumes.
+                self._resubmitted |= self._refused_training[record.clinic]
             case records.RoundClosed():
                 self.round = record.round
 
@@ -278,9 +309,19 @@ class Oracle:
             assert is_exempt or self.survives_one_loss(self._nodes.values(), record), (
                 f"P1: {record} lacks a seed"
             )
+        if not record.is_external:
+            self._check_training(record)
         self._saved.add(key)
         self._saved_ids.add(record.contribution_id)
         self.pending[record.contribution_id] = record, self._record_holders(record)
+
+    def _check_training(self, record):
+        """A synthetic update follows from its clinic, expert and round, so an equal one is a repeat."""
+        masked = self.privacy.contributions.get(record.digest)
+        content = np.signbit(masked.values[:64]).tobytes() if masked else record.digest
+        earlier = self._trained.get(key := (record.clinic, record.expert, content))
+        assert not earlier or earlier in self._retired_ids, f"P2: {record} repeats the training of {earlier}"
+        self._trained[key] = record.contribution_id
 
     def _check_delta(self, record):
         key = (record.expert, record.base_digest, record.digest)
@@ -322,11 +363,13 @@ class Oracle:
             deferred = self._deferred.get((record.expert, record.restored_version), {})
             for identity in record.retired_contributions:
                 self._retire_contribution(identity)
+            self._trained.clear()
         elif record.contributions:
             self._check_merge(record, parent_digest, parent_remainder, deferred)
             remainder_digest = record.remainder_digest
         elif record.expert != SHARED:
             assert record.digest == parent_digest, f"P4: the empty {record} changes the weights"
+        self._check_typical_norm(record, parent_version)
         self._digests[record.expert, record.version] = record.digest
         self._remainder_digests[record.expert, record.version] = remainder_digest
         self._deferred[record.expert, record.version] = deferred
@@ -335,6 +378,14 @@ class Oracle:
             self.blob_holders[record.expert, get_blob_digest(record)] = self._record_holders(record)
         if getattr(record, "contributions", ()) and remainder_digest:
             self.blob_holders[record.expert, remainder_digest] = self._record_holders(record)
+
+    def _check_typical_norm(self, record, parent_version):
+        """The clipping bound changes gradually along an ancestry, which a rollback restores too."""
+        source = self._typical_norms.get((record.expert, getattr(record, "restored_version", parent_version)))
+        history = isinstance(record, records.VersionCommitted) and record.norm_history
+        norm = history.typical_norm if history and history.is_from_trainers else source
+        assert not source or 0.49 < norm / source < 3.01, f"the typical norm of {record} follows {source}"
+        self._typical_norms[record.expert, record.version] = norm
 
     def _retire_contribution(self, identity):
         assert identity in self.pending, f"P2: the retired {identity} is not unmerged here"

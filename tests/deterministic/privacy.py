@@ -20,10 +20,12 @@ from peermoe.blobs.mask_sums import MaskSums
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic import author
 from peermoe.clinic.key_shares import read_key_share
+from peermoe.ledger import records
 from peermoe.masking.contribution import FRACTION_BITS, MaskedBlob
 from peermoe.masking.primitives import KeyPair
 from peermoe.masking.ring import RingVector, Shape
 from tests.deterministic.runtime import Stream
+from tests.deterministic.share_domains import Restriction, ShareDomains
 
 # Any 16 bytes in MessagePack.
 _SEED_PATTERN = re.compile(rb"(?=\xc4\x10(.{16}))", re.DOTALL)
@@ -35,6 +37,8 @@ class Masked(NamedTuple):
     seeds: tuple[bytes, ...]
     # The coordinates, in units.
     values: np.ndarray
+    restriction: Restriction
+    masked_at: float
 
 
 def _get_node_name():
@@ -47,7 +51,8 @@ def _get_rank(rows, columns):
 
 
 class PrivacyOracle:
-    def __init__(self, counts):
+    def __init__(self, counts, nodes):
+        self.domains = ShareDomains(nodes)
         # By the digest of the blob, whether or not it was saved.
         self.contributions = {}
         # contribution id -> the sequence of its batch; sequence -> the multiplier of each term's digest
@@ -93,8 +98,23 @@ class PrivacyOracle:
             for digest, item in self.contributions.items():
                 is_hidden = name == item.author or not known.issuperset(item.seeds)
                 assert is_hidden, f"P5: {name} has had all seeds of {digest[:8]} from {item.author}"
+        self._check_domains()
         for (name, sequence), answers in self._answers.items():
             self._check_answers(name, sequence, answers)
+
+    def apply_record(self, sequence, record):
+        # A clinic that changes its domain leaves the check of the earlier contributions.
+        if isinstance(record, (records.DomainAssigned, records.ClinicJoined, records.NodeRevoked)):
+            self._check_domains()
+        self.domains.apply_record(sequence, record)
+
+    def _check_domains(self):
+        for item in self.contributions.values():
+            readers = self.domains.list_readers(item.restriction, item.seeds, self._known_seeds)
+            assert not readers, (
+                f"P5: the domain {readers[0]} has had two key shares of what {item.author} masked "
+                f"at {item.masked_at:.3f} s"
+            )
 
     def _check_answers(self, name, sequence, answers):
         """The only combination of the terms whose masks the node can cancel is the sealed sum."""
@@ -134,7 +154,14 @@ class PrivacyOracle:
             assert error <= 2 ** (FRACTION_BITS - 1), f"the masks change a value by {error}"
             digest, seeds = compute_digest(masked.blob), tuple(map(masked.seeds.__getitem__, range(3)))
             assert self._digests_by_seed.keys().isdisjoint(seeds), "P5: a seed masks two contributions"
-            self.contributions[digest] = Masked(_get_node_name(), seeds, values / 2**FRACTION_BITS)
+            self.contributions[digest] = Masked(
+                name := _get_node_name(),
+                seeds,
+                values / 2**FRACTION_BITS,
+                self.domains.create_restriction(name),
+                asyncio.get_running_loop().time(),
+            )
+            self._counts["restricted_domains"] += len(self.contributions[digest].restriction.members)
             self._digests_by_seed |= dict.fromkeys(seeds, digest)
             for position, key in enumerate(blob.list_holder_keys()):
                 self._known_seeds[self._key_owners[key]].update(

@@ -23,7 +23,8 @@ class _Settings(Settings):
     def __init__(self, generator):
         super().__init__(generator)
         # The simulation injects its personal model only into a new process.
-        self.personalised_share = 0.0
+        self.has_personal_model, self.personalised_share = False, 0.0
+        self.command_names = [name for name in self.command_names if name != "add_notes"]
         self.command_names += ["replace_model"] * 3 + ["promote_release", "roll_back_to_release"]
 
 
@@ -109,8 +110,8 @@ class _Commands(OperatorCommands):
 
 
 class _PredictionClient(PredictionClient):
-    async def predict_texts(self, node, channel):
-        content = await super().predict_texts(node, channel)
+    async def predict_texts(self, node, channel, **fields):
+        content = await super().predict_texts(node, channel, **fields)
         for prediction in content["predictions"] if content else ():
             ((expert, version),) = (item.values() for item in prediction["experts"])
             labels = self._oracle.labels[version if content["channel"] == "approved" else (expert, version)]

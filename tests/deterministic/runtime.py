@@ -13,6 +13,8 @@ _serial_numbers = itertools.count()
 _REFUSAL_BYTES, _HELLO_BYTES, _HANDSHAKE_BYTES, _FRAME_BYTES = 114, 850, 2150, 126
 # Of a TCP connection without any data.
 _IDLE_BYTES = 328
+# In one process at one instant. A busy loop would otherwise hang the simulation, whose clock it stops.
+_MAX_CALLBACK_COUNT = 1_000_000
 
 
 def _get_serial_hash(instance):
@@ -42,6 +44,12 @@ class World:
         self.latencies_s = defaultdict(float)
         # (node, name of a worker) -> the time that each of its jobs takes in addition
         self.job_times_s = defaultdict(float)
+        # (node, name of a worker) -> until when its jobs hang
+        self.hung_until = defaultdict(float)
+        # (name, key file) -> what the last key rotation has appended to that key's fingerprint
+        self.key_suffixes = defaultdict(str)
+        # The factor by which the personal model's trainers have diverged.
+        self.update_scale = 1
         # (host, port) -> process
         self.listeners = {}
         # Raised in place of ConnectionRefusedError.
@@ -100,7 +108,10 @@ class Process(asyncio.AbstractEventLoop):
 
     def run_ready(self):
         asyncio._set_running_loop(self)
+        callback_count = 0
         while self.ready:
+            callback_count += 1
+            assert callback_count < _MAX_CALLBACK_COUNT, f"{self.node} loops without waiting: {self.ready[0]}"
             if not (handle := self.ready.popleft()).cancelled():
                 handle._run()
                 if self.callback_time_s and self.is_alive and handle._callback is not _resume_process:
@@ -209,7 +220,7 @@ class Process(asyncio.AbstractEventLoop):
 class Stream:
     """Stands for a TlsStream: bytes arrive in order, and only a reset loses any."""
 
-    unsent_bytes = 0
+    unsent, expects_bulk_data = b"", False
     hint = ""
 
     def __init__(self, process, identity):
@@ -232,7 +243,7 @@ class Stream:
         self._last_arrival = max(self._last_arrival, sent_at + delay_s + world.draw_delay(0.003))
         receiver.call_at(self._last_arrival, callback, *arguments)
 
-    async def wait_until_readable(self):
+    async def wait_until_ready(self):
         """The server then answers only after the ClientHello."""
         self.is_idle = True
         await asyncio.shield(self._handshake)
@@ -262,7 +273,7 @@ class Stream:
         if not self._handshake.done():
             self._handshake.set_result(identity)
 
-    def start_reading(self, _, on_data, on_lost):
+    def start_reading(self, on_data, on_lost):
         self._on_data, self._on_lost = on_data, on_lost
         self.process.call_soon(self._read_data)
 

@@ -84,7 +84,8 @@ class _Worker(Worker):
         """A crash during the first delay loses the write; during the second, only its acknowledgement."""
         world = (process := asyncio.get_running_loop()).world
         self._on_start(function)
-        await asyncio.sleep(world.draw_delay(0.002) + world.job_times_s[process.node, self._name])
+        hang_s = max(world.hung_until[key := (process.node, self._name)] - world.now, 0)
+        await asyncio.sleep(world.draw_delay(0.002) + world.job_times_s[key] + hang_s)
         result = function(*arguments, **keywords)
         await asyncio.sleep(world.draw_delay(0.001))
         return result
@@ -93,10 +94,16 @@ class _Worker(Worker):
 class _Network:
     def __init__(self, process):
         self._process = process
+        self._listener_credentials = None
 
     def load_identity(self, credentials):
         role, name = credentials.certificate_file.parts
-        return Identity(name, role, f"key-{name}{credentials.key_file.name}")
+        suffix = self._process.world.key_suffixes[name, credentials.key_file.name]
+        return Identity(name, role, f"key-{name}{credentials.key_file.name}{suffix}")
+
+    def reload_credentials(self):
+        if self._listener_credentials:
+            self._process.identity = self.load_identity(self._listener_credentials)
 
     async def connect_stream(self, address, credentials, source_host, hint=""):
         stream = Stream(self._process, self.load_identity(credentials))
@@ -107,7 +114,8 @@ class _Network:
     async def accept_streams(self, address, credentials, meter):
         """A restarted process exists at once, so that its disk can be read, but listens only once it runs."""
         process, accepted = self._process, asyncio.Queue()
-        process.accept_stream, process.identity = accepted.put_nowait, self.load_identity(credentials)
+        process.accept_stream, self._listener_credentials = accepted.put_nowait, credentials
+        self.reload_credentials()
         process.world.listeners[split_address(address)] = process
         while True:
             yield (stream := await accepted.get()), stream.peer.process.node
@@ -142,7 +150,8 @@ class SimulatedEnvironment(Environment):
         return database
 
     def open_cache(self, path):
-        return self._process.disk.cache
+        # The store of releases writes its manifests as real files, and reads them through this object.
+        return super().open_cache(path) if path.name == "releases" else self._process.disk.cache
 
     def get_cpu_time(self):
         return self._process.cpu_s

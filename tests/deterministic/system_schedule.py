@@ -43,6 +43,7 @@ FAULT_NAMES = (
     "read_replica_count",
     "control_releases",
     "wipe_witnesses",
+    "wipe_clinics_in_turn",
 )
 # These have rules that other faults would break, so no seed draws them by itself.
 EXCLUSIVE_ACTIONS = server_bytes.ACTIONS | failover.ACTIONS
@@ -250,13 +251,13 @@ class SystemSchedule:
                 return node.name
         return None
 
-    def lose_disk(self):
+    def lose_disk(self, is_empty=False):
         if self._loss:
             return None
         node = self.choose_node(self.clinics.values())
         before = node.config.witness and node.get_witness_reply()
         node.stop_process(self.random.choice((0, 3)))
-        node.start_process(self.random.choice(node.old_images), self.draw_duration() / 4)
+        node.start_process({} if is_empty else self.random.choice(node.old_images), self.draw_duration() / 4)
 
         def has_rejoined():
             if before:
@@ -297,6 +298,7 @@ class SystemSchedule:
         if self._submissions and generator.random() < 0.5:
             node, declaration, data = generator.choice(self._submissions)
             node = generator.choice((node, generator.choice(list(self.clinics.values()))))
+            declaration = generator.choice((declaration, self._renumber_base(declaration)))
         else:
             node, expert = generator.choice(list(self.clinics.values())), generator.randrange(EXPERT_COUNT)
             bases = [(0, self.genesis.initial_digests[expert])]
@@ -304,7 +306,8 @@ class SystemSchedule:
                 bases += [
                     (version.version, version.digest) for version in chain[-3:] if version.expert == expert
                 ]
-            version, digest = generator.choice(bases)
+            head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))
+            version, digest = generator.choice((head[:2], generator.choice(bases)))
             version, digest = generator.choice(
                 [(version, digest)] * 4 + [(version, "0" * 64), (1000, digest)]
             )
@@ -316,6 +319,30 @@ class SystemSchedule:
             data = codec.encode_delta(codec.layout.split_vector(delta), is_dense=True)
             declaration = Declaration(expert, version, digest, compute_digest(data), 50, is_external=True)
             self._submissions.append((node, declaration, data))
+        detail = self._start_request(node, declaration, data)
+        # A client that has missed the answer fails over.
+        while detail and generator.random() < 0.4:
+            self.advance_time(generator.expovariate(1 / 0.1))
+            self._start_request(generator.choice(list(self.clinics.values())), declaration, data)
+        return detail
+
+    def replay_submissions(self):
+        """Clients retry however late, also with another number of the same base weights."""
+        for node, declaration, data in self._submissions:
+            for repeat in dict.fromkeys(self._renumber_base(declaration) for _ in range(3)):
+                self._start_request(node, repeat, data)
+                self.advance_time(0.02)
+
+    def _renumber_base(self, declaration):
+        numbers = self.oracle.list_equal_versions(declaration.expert, declaration.base_digest)
+        numbers = [number for number in numbers if number >= 0 and number != declaration.base_version]
+        return (
+            msgspec.structs.replace(declaration, base_version=self.random.choice(numbers))
+            if numbers
+            else declaration
+        )
+
+    def _start_request(self, node, declaration, data):
         if not node.is_running or not node.service.model.has_joined:
             return None
         self.oracle.record_submission(node.name, declaration)
@@ -326,10 +353,13 @@ class SystemSchedule:
     async def _send_request(self, service, declaration, data):
         self.oracle.record_request(declaration, 1)
         try:
-            with contextlib.suppress(RefusalError, TimeoutError):
+            with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(
                     _follow_refusal(service.author, declaration, data), self.draw_duration()
                 )
+        except RefusalError as error:
+            if error.code == "conflicting_contribution":
+                self.oracle.check_conflict(service.context.name, declaration)
         finally:
             self.oracle.record_request(declaration, -1)
 
@@ -349,6 +379,9 @@ class SystemSchedule:
     def wipe_witnesses(self):
         return witness_faults.wipe_witnesses(self)
 
+    def wipe_clinics_in_turn(self):
+        return durability.wipe_clinics_in_turn(self)
+
     def read_replica_count(self):
         return durability.read_replica_count(self)
 
@@ -362,7 +395,8 @@ class SystemSchedule:
             return None
         if not self.call_coordinator(RevocationRequested(node.name, discards_copies=True)):
             return None
-        node.is_unrepaired, self._loss = True, (node, lambda: node.name in self.oracle.revoked)
+        node.is_unrepaired = node.is_departing = True
+        self._loss = node, lambda: node.name in self.oracle.revoked
         return node.name
 
     def explain_unsettled(self, min_round):

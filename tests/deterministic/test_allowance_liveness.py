@@ -6,6 +6,8 @@ import socket
 import pytest
 from msgspec.structs import replace
 
+from peermoe.coordinator.core.events import ReplacementRequested
+from peermoe.ledger.models import describe_model
 from peermoe.ledger.records import ContributionRefused
 from peermoe.model.protocol import SHARED
 from peermoe.transport.allowance import CLIENT_HELLO_BYTES, DIAL_BYTES, HANDSHAKE_BYTES, RECONNECTION_BYTES
@@ -500,3 +502,30 @@ def test_clinic_with_an_outdated_round_interval_keeps_the_rate_of_the_coordinato
         for _ in range(20):
             restart_node(network, node)
         assert counter.byte_count < 20 * HANDSHAKE_BYTES
+
+
+def test_clinics_rejoin_within_a_minute_of_each_of_five_model_changes():
+    with open_network(
+        0, 5, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES, shared_length=SHARED_LENGTH
+    ) as network:
+        counter = ServerByteCounter(network)
+        for index in range(5):
+            active, model = find_active(network), describe_model(network.get_context().state.genesis)
+            spec = replace(model.spec, options=model.spec.options | {"shared_sample_size": 4 + index})
+            event = ReplacementRequested(replace(model, spec=spec))
+            active.process.run_function(active.service.get_core().send_event, event)
+            network.advance_time(2)
+            wait_for_clinics(network, 60)
+        assert counter.max_share < 1
+
+
+def test_cut_off_coordinator_with_empty_buckets_refuses_a_read_at_the_ledgers_end_within_a_minute():
+    with open_hourly_network(5) as network:
+        active, world = find_active(network), network.world
+        drain_buckets(network)
+        for node in network.list_nodes():
+            world.blocked_until[node.name, active.name] = world.blocked_until[active.name, node.name] = 1e9
+        read = active.service.read_records(active.service.progress.sequence, 1 << 20)
+        task = active.process.run_function(active.process.create_task, read)
+        network.run_until(task.done, timeout_s=60)
+        assert task.exception().code == "ledger_unavailable"

@@ -68,3 +68,15 @@ def test_round_resumed_after_a_takeover_expects_no_contribution_to_an_omitted_li
         result = network.find_result(number)
         assert [item for item in result.lineages if item.version is None] == []
         assert all(item.included_count == item.contribution_count for item in result.clinics.values())
+
+
+def test_fastest_peer_has_no_load_from_experts_that_are_not_trained():
+    links = [*11 * [Link(100, 2000, True)], Link(1000, 1000, True)]
+    options = {"expert_count": 16, "experts_per_round": 1, "used_expert_count": 4}
+    settings = ModelSettings(model="synthetic", expert_bytes=256_000, masking=True, options=options)
+    with open_network(0, len(links), links=links, settings=settings) as network:
+        context = network.get_context()
+        assert all(context.state.get_head(expert).number == 0 for expert in range(16))
+        placement = context.placement
+        group_load_s, _ = placement._estimate_times_s("clinic-11", placement._typical, False)
+        assert placement.loads_s["clinic-11"] < group_load_s

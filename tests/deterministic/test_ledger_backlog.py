@@ -3,6 +3,7 @@
 import contextlib
 
 from peermoe.data.links import Link
+from peermoe.transport.allowance import FAST_SHARES
 from peermoe.transport.limiter import Priority
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
@@ -14,6 +15,8 @@ ALLOWANCE_BYTES = CLINIC_COUNT * 200e3
 INTERVAL_S = 120
 # Without a commit there is no grant, so the clinics' refill pays for all three backlogs.
 BACKLOG_TIMEOUT_S = 16 * INTERVAL_S
+# The promise leaves only the refill, in which one backlog of 562 kB takes 161 s. See journal/token-waits.md.
+BACKLOG_S = 562e3 / (FAST_SHARES.refill * ALLOWANCE_BYTES / INTERVAL_S)
 
 
 def list_catching_up(network):
@@ -61,7 +64,7 @@ def test_a_lagging_witness_that_the_majority_needs_catches_up_within_the_allowan
     with open_lagging_network() as (network, counter, hosts):
         assert list_catching_up(network)
         network.pause_clinics([node.name for node in hosts[:2]], 2 * BACKLOG_TIMEOUT_S)
-        network.round_timeout_s = BACKLOG_TIMEOUT_S
+        network.round_timeout_s = 2 * 3 * BACKLOG_S
         network.run_round()
         assert counter.max_share < 1
 
@@ -80,7 +83,7 @@ def test_lagging_witnesses_count_for_the_revocation_of_a_current_witness():
 def test_a_takeover_with_lagging_nodes_stays_within_the_allowance():
     with open_lagging_network() as (network, counter, _):
         (previous := find_active(network)).stop_process()
-        network.run_until(lambda: find_active(network) not in (None, previous), BACKLOG_TIMEOUT_S)
+        network.run_until(lambda: find_active(network) not in (None, previous), 2 * BACKLOG_S)
         network.advance_time(60)
         assert counter.max_share < 1
 
@@ -89,7 +92,7 @@ def test_a_takeover_completes_if_its_first_commit_needs_a_lagging_witness():
     with open_lagging_network() as (network, _, hosts):
         hosts[0].stop_process()
         (previous := find_active(network)).stop_process()
-        network.run_until(lambda: find_active(network) not in (None, previous), BACKLOG_TIMEOUT_S)
+        network.run_until(lambda: find_active(network) not in (None, previous), 2 * 3 * BACKLOG_S)
 
 
 def test_a_required_witness_gets_its_interrupted_batch_with_an_empty_bucket():

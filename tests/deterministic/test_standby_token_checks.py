@@ -2,27 +2,17 @@
 
 import asyncio
 import contextlib
-import functools
 
 import pytest
 
-from peermoe.coordinator.standby_tokens import StandbyTokenChecks
-from peermoe.coordinator.token_lease import TokenLease
+from peermoe.coordinator.token_lease import RevocationReader
 from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import TokenSet
-from peermoe.transport.tls import COORDINATOR_ROLE
 from tests.deterministic.failover import find_active
 from tests.deterministic.restart_loops import ServerByteCounter
 from tests.deterministic.test_allowance_liveness import open_hourly_network
 
 REQUEST_COUNT = 1500
-
-
-def install_checks(service):
-    get_lease = functools.cache(lambda: TokenLease(service))
-    checks = StandbyTokenChecks(service, get_lease)
-    service.endpoint.handlers = {**service.endpoint.handlers, COORDINATOR_ROLE: checks}
-    return checks, get_lease
 
 
 def run_coroutine(network, node, coroutine):
@@ -37,11 +27,7 @@ def open_checked_network():
     with open_hourly_network(3) as network:
         active = find_active(network)
         standby = next(node for node in network.coordinators if node is not active)
-        _, get_lease = install_checks(active.service)
-        # An open connection keeps its handler.
-        standby.start_process(standby.stop_process())
-        network.advance_time(60)
-        yield network, standby, install_checks(standby.service)[0], get_lease
+        yield network, standby, RevocationReader(standby.service), RevocationReader(active.service).get_lease
 
 
 @pytest.mark.parametrize("interval_s", [0, 2])

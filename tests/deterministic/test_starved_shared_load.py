@@ -1,5 +1,7 @@
 """A coordinator's tokens run out while it moves the shared parts, and only a round's grant brings more."""
 
+import pytest
+
 from peermoe.coordinator.core.events import RoundRequested
 from peermoe.model.protocol import SHARED
 from peermoe.transport.limiter import Priority
@@ -9,8 +11,10 @@ from tests.deterministic.restart_loops import ServerByteCounter
 from tests.deterministic.test_allowance_liveness import SHARED_LENGTH, open_hourly_network
 
 
-def test_round_opens_without_the_shared_parts():
+@pytest.mark.parametrize("interrupts_load", [False, True])
+def test_round_that_opens_without_the_shared_parts_or_their_tokens_has_its_shared_step(interrupts_load):
     with open_network(0, 7, 8, clinic_allowance_bytes=4e6, shared_length=5000) as network:
+        version = network.get_context().state.get_head(SHARED).number
         for node in network.coordinators:
             node.stop_process()
         (active := network.coordinators[0]).start_process({})
@@ -18,7 +22,7 @@ def test_round_opens_without_the_shared_parts():
         def is_loading():
             return any(item._inflows.flows for item in active.service.endpoint.connections)
 
-        while not (find_active(network) and is_loading()):
+        while not (find_active(network) and (is_loading() or not interrupts_load)):
             assert network.world.now < 100
             network.world.run_until(network.world.now + 0.001)
 
@@ -32,6 +36,7 @@ def test_round_opens_without_the_shared_parts():
         network.inject_faults = spend_bulk_tokens
         active.process.run_function(active.service.get_core().send_event, RoundRequested(3))
         network.run_until(lambda: network.find_result(3), timeout_s=30)
+        assert network.get_context().state.get_head(SHARED).number == version + 1
 
 
 def test_round_opens_although_the_previous_shared_weights_lacked_their_tokens():

@@ -1,7 +1,5 @@
 """The runbook's witness replacement works again on a host whose `join` has failed."""
 
-import signal
-
 import pytest
 
 from tests.support.cluster import COORDINATOR
@@ -21,9 +19,9 @@ def test_witness_replacement_can_be_repeated_after_a_failed_join(tmp_path):
 
         token = invite_witness()
         # The enrolment commits only after the `join` has timed out.
-        deployment.processes[paused_name].send_signal(signal.SIGSTOP)
+        deployment.pause_node(paused_name)
         deployment.join_clinic(host, token, expected_code=1)
-        deployment.processes[paused_name].send_signal(signal.SIGCONT)
+        deployment.resume_node(paused_name)
         deployment.wait_for_ready(COORDINATOR)
         deployment.join_clinic(host, invite_witness(), expected_code=0)
         assert not list(tmp_path.rglob("witness.new"))

@@ -170,7 +170,7 @@ def test_rollback_that_cannot_be_recorded_still_withdraws_the_offline_export(
         "import peermoe.storage.cache\npeermoe.storage.cache.CACHE_RESERVED_BYTES = 1 << 60\n"
     )
     with monkeypatch.context() as full_disk:
-        full_disk.setenv("PYTHONPATH", str(tmp_path))
+        full_disk.setenv("PYTHONPATH", str(tmp_path), prepend=":")
         deployment.start_node(CLINIC)
     wait_for_shared_head(deployment)
     deployment.run_command(COORDINATOR, "rollback", "--release", "v1")

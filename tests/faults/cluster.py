@@ -295,7 +295,7 @@ class TracerCluster(LocalCluster):
 
     def find_process(self, pid):
         """Return the process if `start_node` started it, and None if the launcher did."""
-        return next((process for process in self._restarted_processes if process.pid == pid), None)
+        return next((process for process in self.processes.values() if process.pid == pid), None)
 
     def restart_nodes(self, *names, change_disk=lambda name: None):
         """Kill all of `names` before any restarts. Return their new processes by name."""

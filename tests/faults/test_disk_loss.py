@@ -1,10 +1,7 @@
 """After "saved", any one node returns with an empty or an old disk."""
 
-from pathlib import Path
-
 import pytest
 
-from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
@@ -18,7 +15,7 @@ def copy_disks(cluster, names, is_rollback):
     """Return the `change_disk` function that puts a node's disk back to now, or else empties it."""
     copies = {name: cluster.copy_node_state(name) for name in names if is_rollback}
     cluster.wait_for_clinics()
-    return lambda name: replace_state(Path(cluster.nodes[name].state_directory), copies.get(name))
+    return lambda name: cluster.replace_state(name, copies.get(name))
 
 
 def check_recovery(cluster, tracer):
@@ -161,7 +158,7 @@ def test_report_from_before_a_disk_loss_does_not_count(start_tracer_cluster):
     (digest,) = set(cluster.list_blobs(author)) & set(cluster.list_blobs(first))
 
     cluster.kill_nodes(first)
-    replace_state(Path(cluster.nodes[first].state_directory), None)
+    cluster.replace_state(first)
     cluster.partition_node(second, "none")
     assert cluster.submit_tracer(tracer).status == 503
     wait_until(lambda: digest in cluster.list_blobs(second))

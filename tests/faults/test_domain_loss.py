@@ -56,8 +56,7 @@ class RegionalDeployment(Deployment):
     def destroy_region(self, domain, server):
         """A server keeps only what its backup has."""
         names = [name for name, own in self.domains.items() if own == domain]
-        for name in filter(None, (server, *names)):
-            self.processes[name].kill()
+        self.kill_nodes(*filter(None, (server, *names)))
         for name in filter(None, (server, *names)):
             self.kill_node(name)
             shutil.rmtree(self.directory / name / ("state" if name == server else ""))

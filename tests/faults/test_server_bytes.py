@@ -24,15 +24,15 @@ def test_meter_agrees_with_an_outside_count(start_tracer_cluster):
     example_counts = {name: dict.fromkeys(range(8), 10) for name in cluster.clinic_names}
     cluster.update_script(example_counts=example_counts, trains_shared=True)
 
-    with open_byte_counter(cluster.nodes[COORDINATOR]) as get_byte_count:
-        metered_before, counted_before = cluster.get_status()["server_bytes"], get_byte_count()
+    with open_byte_counter(node := cluster.nodes[COORDINATOR]) as count_bytes:
+        metered_before, counted_before = cluster.get_status()["server_bytes"], count_bytes(node)[0]
         for _ in range(3):
             cluster.run_round()
         # Closed connections and TLS handshakes count too.
         cluster.restart_nodes(cluster.witness_host_names[0])
         for _ in range(3):
             cluster.run_round()
-        status, counted_bytes = cluster.get_status(), get_byte_count() - counted_before
+        status, counted_bytes = cluster.get_status(), count_bytes(node)[0] - counted_before
 
     assert len(cluster.list_records("contribution_saved")) > 4 * 8 * len(cluster.clinic_names)
     assert status["server_bytes"] - metered_before == pytest.approx(counted_bytes, rel=0.03)
@@ -67,10 +67,10 @@ def test_flood_of_refused_contributions_is_throttled_within_the_allowance(start_
     tracer = cluster.create_tracer(cluster.clinic_names[0], 0, {"version": 99, "digest": "0" * 64})
 
     # Each refusal costs more than 1,000 bytes, so these would exceed the allowance.
-    statuses = [cluster.submit_tracer(tracer).status for _ in range(first["allowance_bytes"] // 1000)]
+    responses = [cluster.submit_tracer(tracer) for _ in range(first["allowance_bytes"] // 1000)]
 
-    assert statuses[0] == 409
-    assert statuses[-1] == 503
+    assert responses[0].status == 409, responses[0].body
+    assert responses[-1].status == 503
     assert cluster.get_status()["server_bytes"] - first["server_bytes"] < first["allowance_bytes"]
 
 

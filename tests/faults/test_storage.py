@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from peermoe.ledger.records import MAX_STALENESS
-from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.cluster import TIMEOUT_S
 from tests.faults.promises import check_promises, wait_for_holders
 from tests.support.cluster import COORDINATOR
@@ -123,7 +122,7 @@ def test_damaged_ledger_copy_is_rejected(cluster, role, damage):
         others = cluster.witness_host_names[1:]
         cluster.kill_nodes(faulty_node, COORDINATOR)
         damage_copy(faulty_node)
-        replace_state(Path(cluster.nodes[COORDINATOR].state_directory), None)
+        cluster.replace_state(COORDINATOR)
         for name in others:
             cluster.pause_node(name)
         cluster.start_node(faulty_node, wait=False)

@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from peermoe.ledger.witness import DATABASE_NAME
-from peermoe.testing.cluster.node_state import replace_state
 from tests.faults.promises import check_promises
 from tests.support.cluster import COORDINATOR
 from tests.support.deployment import SMALL_MODEL, Deployment
@@ -18,7 +17,7 @@ def test_recovery_waits_while_the_only_current_witness_is_paused(start_tracer_cl
 
     cluster.pause_node(current)
     cluster.kill_nodes(*wiped, COORDINATOR)
-    replace_state(Path(cluster.nodes[COORDINATOR].state_directory), None)
+    cluster.replace_state(COORDINATOR)
     for name in wiped:
         for path in Path(cluster.nodes[name].state_directory).glob(f"{DATABASE_NAME}*"):
             path.unlink()

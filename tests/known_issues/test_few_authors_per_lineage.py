@@ -31,14 +31,3 @@ def test_round_that_loses_a_domain_includes_every_contribution_of_the_others():
         assert not any(chain.pending for chain in state.lineages.values())
     with expect_known_bug():
         assert excluded_count == 0
-
-
-@mark_known_bug("Untrained experts reserve holders")
-def test_fastest_peer_has_no_load_from_experts_that_are_not_trained():
-    links = [*11 * [Link(100, 2000, True)], Link(1000, 1000, True)]
-    with open_masked_network(links, expert_count=16, experts_per_round=1, used_expert_count=4) as network:
-        context = network.get_context()
-        assert all(context.state.get_head(expert).number == 0 for expert in range(16))
-        with expect_known_bug():
-            # The unit is one expert's group. The shared parts are a quarter of that.
-            assert context.placement.loads["clinic-11"] < 1

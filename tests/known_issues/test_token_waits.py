@@ -3,17 +3,14 @@
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
-from peermoe.coordinator.core.events import PauseRequested, ReplacementRequested
-from peermoe.ledger.models import describe_model
+from peermoe.coordinator.core.events import PauseRequested
+from peermoe.model.protocol import SHARED
 from tests.deterministic import test_allowance_liveness as liveness
 from tests.deterministic import test_ledger_backlog as backlog
 from tests.deterministic import test_ledger_copies as copies
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import submit_delta
-from tests.deterministic.hourly_network import open_network
-from tests.deterministic.restart_loops import CLINIC_ALLOWANCE_BYTES
 from tests.deterministic.test_history_download import open_network_with_stale_deltas
 from tests.deterministic.test_promotion_bytes import list_served_releases, promote_release
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -63,18 +60,16 @@ def test_takeover_beside_lagging_witnesses_takes_under_a_minute(stopped_host_cou
             network.run_until(lambda: find_active(network) not in (None, previous), MAX_WAIT_S)
 
 
-def test_clinics_rejoin_within_a_minute_of_each_of_five_model_changes():
-    with open_network(
-        0, 5, clinic_allowance_bytes=CLINIC_ALLOWANCE_BYTES, shared_length=liveness.SHARED_LENGTH
-    ) as network:
-        for index in range(5):
-            active, model = find_active(network), describe_model(network.get_context().state.genesis)
-            spec = replace(model.spec, options=model.spec.options | {"shared_sample_size": 4 + index})
-            event = ReplacementRequested(replace(model, spec=spec))
-            active.process.run_function(active.service.get_core().send_event, event)
-            network.advance_time(2)
-            with expect_known_bug():
-                liveness.wait_for_clinics(network, MAX_WAIT_S)
+def test_three_clinics_with_empty_buckets_have_a_shared_step_in_the_round_after_a_takeover():
+    with liveness.open_hourly_network(3) as network:
+        liveness.restart_node(network, find_active(network))
+        liveness.wait_for_clinics(network, MAX_WAIT_S)
+        liveness.drain_buckets(network)
+        state = network.get_context().state
+        version = state.get_head(SHARED).number
+        network.run_round()
+        with expect_known_bug():
+            assert state.get_head(SHARED).number == version + 1
 
 
 def test_first_checkpoint_gets_its_third_copies_within_five_minutes_of_a_restart():

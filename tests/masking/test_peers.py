@@ -136,7 +136,7 @@ def check_sum(result, contributions, multipliers):
     expected = sum(
         item.values * multiplier for item, multiplier in zip(contributions, multipliers, strict=True)
     )
-    assert np.array_equal(result.total.coordinates[0], expected * (SUM_UNIT / 256))
+    assert np.array_equal(result.coordinates[0], expected * (SUM_UNIT / 256))
 
 
 async def test_three_holders_store_one_blob_and_any_two_verify_its_norm(tmp_path):
@@ -196,7 +196,7 @@ async def test_an_opener_removes_no_mask_for_an_unauthorised_batch(tmp_path, mon
         peers["b"].mask_sums.authorise_batch(compute_plan_hash(batch))
         connection = await peers["b"].exchange.endpoint.connect_peer(peers["a"].peer)
         with pytest.raises(RefusalError, match="not authorised"):
-            await connection.call_peer(Reduce(batch, Priority.MERGE), PartialSum)
+            await connection.call_peer(Reduce(batch), PartialSum)
 
 
 async def test_the_answer_of_one_of_several_responders_is_blinded(tmp_path):
@@ -266,4 +266,4 @@ async def test_late_terms_add_no_buffers_and_the_others_only_if_they_are_three(
         result = await peers["a"].reducer.sum_node(batch)
         check_sum(result, contributions, [1, 2, 3, 4])
         expected = sum((index + 1) ** 2 * SUM_UNIT / contributions[index].unit for index in summed_indices)
-        np.testing.assert_allclose(result.total.exact, [expected] * 2, rtol=1e-6)
+        np.testing.assert_allclose(result.exact, [expected] * 2, rtol=1e-6)

@@ -9,10 +9,9 @@ from peermoe.data.schema import bind_columns, join_records
 from peermoe.errors import InputError
 from peermoe.model import registry
 from peermoe.model.evaluation import evaluate_predictions
-from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.prediction import Predictions
 from peermoe.model.protocol import SHARED
-from peermoe.text import TextFilter, Vocabulary
+from tests.support.trainers import filter_trainer
 
 COLUMNS = ("complaint", "pain", "pain score", "seen by")
 FORMAT = bind_columns(NoteFormat(), COLUMNS)
@@ -44,7 +43,7 @@ def test_numbers_are_measurements_and_other_values_are_text():
 def test_a_custom_trainer_gets_a_record_as_one_filtered_string():
     trainer = mock.Mock()
     note = join_values("cough", "7/10", "3.0000", "Zebulon Quarrington")
-    FilteredTrainer(trainer, TextFilter(Vocabulary()), COLUMNS).set_notes([note], [0])
+    filter_trainer(trainer, registry.create_spec("builtin", "12", columns=COLUMNS)).set_notes([note], [0])
     trainer.set_notes.assert_called_once_with(["cough\x1fpain 7/10\x1fpain score 3\x1fseen by "], [0])
 
 

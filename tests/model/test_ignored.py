@@ -11,10 +11,9 @@ from peermoe.data.schema import bind_columns, join_records
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
 from peermoe.model.export import load_offline_model, write_model_file
-from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.prediction import compute_predictions
 from peermoe.simulation.network import SimulatedNetwork
-from peermoe.text import TextFilter, Vocabulary
+from tests.support.trainers import filter_trainer
 
 LABELS, COLUMNS = tuple("12345"), ("complaint", "heartrate")
 ACUITIES = {
@@ -120,7 +119,7 @@ def test_custom_model_gives_no_reassuring_label_beside_an_unusable_cell(heart_ra
         route_texts=lambda *_: SimpleNamespace(experts=[[0]]),
         predict_batch=lambda *_: np.eye(5, dtype=np.float32)[[3]],
     )
-    trainer = FilteredTrainer(custom, TextFilter(Vocabulary()), COLUMNS, urgent_indices=(0, 1))
+    trainer = filter_trainer(custom, registry.create_spec("builtin", LABELS, columns=COLUMNS))
     notes = [create_record("sore throat", heart_rate)]
     (row,) = compute_predictions(trainer, notes, trainer.route_texts(notes, {}), {}, {}, ()).format_rows(
         LABELS

@@ -180,8 +180,8 @@ def test_doctor_names_bad_exports_without_an_identifier(planted_run):
 @pytest.mark.parametrize("method", ["route_texts", "predict_batch"])
 async def test_trainer_exception_that_quotes_a_note_is_redacted(method, caplog):
     trainer = Mock(**{"route_texts.return_value.experts": [], f"{method}.side_effect": KeyError(NOTE)})
-    predictor = Predictor(["1", "2"], HOST_ENVIRONMENT)
+    predictor = Predictor(HOST_ENVIRONMENT)
     with pytest.raises(RefusalError, match="the trainer raised KeyError") as raised:
-        await predictor.predict_texts([NOTE], Bundle({SHARED: Mock()}, trainer, {}, ()))
+        await predictor.predict_texts([NOTE], Bundle(Mock(labels="12"), {SHARED: Mock()}, trainer, {}, ()))
     assert "KeyError" in caplog.text
     assert find_identifiers({"log": caplog.text.encode(), "error": str(raised.value).encode()}) == {}

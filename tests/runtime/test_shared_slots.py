@@ -10,9 +10,8 @@ def test_reader_converts_each_value_once_and_never_returns_a_replaced_one():
     slots.write_value(0, "first")
     slots.write_value(1, "other")
     assert (reader.read_value(), reader.read_value(), convert_value.call_count) == ("FIRST", "FIRST", 1)
-    slots.mark_pending(0)
-    assert reader.read_value() is None
-    slots.write_value(0, "second")
+    with slots.replace_value(0, "second"):
+        assert reader.read_value() is None
     assert reader.read_value() == "SECOND"
     slots.write_value(0, "too long" * 32)
     assert (reader.read_value(), slots.read_value(1)[1]) == (None, "other")

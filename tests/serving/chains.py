@@ -5,7 +5,6 @@ import itertools
 import numpy as np
 from msgspec.structs import replace
 
-from peermoe.blobs.merge import compute_version
 from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
@@ -60,7 +59,7 @@ class Chains:
             self._create_delta(generator), expert, read_generation(self.blobs[base.blob_digest])
         )
         self._codec.add_contributions(total, [(blob, 1.0)])
-        merged = compute_version(self.packages, expert, self.blobs[base.blob_digest], total, [], folds)
+        merged = self.packages.advance_version(expert, self.blobs[base.blob_digest], total, [], folds)
         package_digest, step_digest = compute_digest(merged.package), compute_digest(merged.step)
         self.blobs |= {
             merged.digest: merged.weights,

@@ -23,11 +23,11 @@ class ParityModel:
     def __init__(self):
         self.versions = {SHARED: 1, 0: 1}
         self.is_waiting, self.may_continue = threading.Event(), threading.Event()
-        self._predictor = Predictor(["even", "odd"], HOST_ENVIRONMENT)
+        self._predictor = Predictor(HOST_ENVIRONMENT)
 
-    async def select_bundle(self, min_versions=()):
+    async def select_bundle(self):
         versions = {e: ServedVersion(e, version, "", bytes, {}) for e, version in self.versions.items()}
-        return Bundle(versions, self, {}, ())
+        return Bundle(Mock(labels=["even", "odd"]), versions, self, {}, ())
 
     def route_texts(self, texts, shared):
         if "13" in texts:
@@ -71,10 +71,9 @@ async def test_large_chunked_bodies_are_read_one_at_a_time():
         stream.feed_eof()
         return asyncio.ensure_future(api.answer_request(make_mocked_request("POST", "/", payload=stream)))
 
-    model, select_model, padding = ParityModel(), AsyncMock(return_value=None), b" " * (3 << 20)
-    api = PredictionApi(
-        Mock(columns=(), get_columns=tuple), model._predictor, model.select_bundle, select_model
-    )
+    model, padding = ParityModel(), b" " * (3 << 20)
+    select_model = AsyncMock(return_value=await model.select_bundle())
+    api = PredictionApi(lambda _: Mock(columns=(), get_columns=tuple), model._predictor, select_model)
     large = [send_chunked_body(b'{"texts": ["13"]}' + padding) for _ in range(2)]
     await asyncio.to_thread(model.is_waiting.wait)
     assert (await send_chunked_body(b'{"texts": ["2"]}')).status == 200

@@ -153,7 +153,7 @@ def test_cycle_of_steps_ends_in_a_whole_download():
 
 def test_routes_end_at_the_gateway_and_spread_over_the_fast_holders():
     first_relay, top, gateway, *holders = (Peer(name, f"{name}:1") for name in "abcdef")
-    head = replace(create_head(0, 1), holders=tuple(holders), fast_holder_count=2, gateway=gateway)
+    head = replace(create_head(0, 1), holders=tuple(holders), fast_holder_count=2, gateways=(gateway,))
     assert choose_sources(head, (first_relay, top), "x").relays == (first_relay, top, gateway)
     assert choose_sources(head, (gateway, top), "x").relays == (gateway,)
     assert choose_sources(head, (top,), gateway.name).relays == ()

@@ -17,10 +17,7 @@ def decode_notes(content):
     predictor = mock.AsyncMock()
     spec = registry.create_spec("builtin", "12")
     api = PredictionApi(
-        spec,
-        predictor,
-        mock.AsyncMock(return_value=Bundle({}, None, {}, ())),
-        mock.AsyncMock(return_value=None),
+        lambda _: spec, predictor, mock.AsyncMock(return_value=Bundle(spec, {}, None, {}, ()))
     )
     asyncio.run(api._predict_content(None, content))
     return predictor.predict_texts.call_args.args[0]

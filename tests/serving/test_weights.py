@@ -1,5 +1,6 @@
 import tracemalloc
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -188,6 +189,18 @@ def test_step_with_another_result_is_rejected(chains, tmp_path, resident_count):
     with pytest.raises(RefusalError, match=f"not {head.blob_digest}"):
         chains.install_head(store, replace(head, step_digest=verified.step_digest))
     check_served(store, verified)
+
+
+def test_small_expert_is_materialised_and_verified_by_its_first_read(tmp_path, monkeypatch):
+    chains = Chains(4096, "lowrank")
+    store = chains.open_store(tmp_path, SMALL)
+    heads = [chains.advance_expert(store, expert) for expert in (0, 1)]
+    check_served(store, heads[0])
+    monkeypatch.setattr(chains.packages, "materialise_weights", Mock(side_effect=ValueError("its digest")))
+    check_served(store, heads[0])
+    with pytest.raises(RefusalError, match="expert 1 cannot be read: its digest"):
+        store.get_served(1).tensors["weight"]
+    assert (store.get_served(1), store.problems) == (None, [(1, "corrupt_blob")])
 
 
 def test_failing_disk_keeps_the_expert_in_memory(chains, tmp_path):

@@ -35,10 +35,10 @@ class ApprovalHarness:
         loader.fetch_release.return_value = loader.fetch_promotion.return_value = BLOBS
         loader.fit_manifest.side_effect = self._fit_manifest
         loader.predict_with_manifest.side_effect = lambda manifest, *_: manifest.personal
-        loader.open_bundle.return_value = Bundle({}, None, {}, ())
+        loader.open_bundle.return_value = Bundle(Mock(), {}, None, {}, ())
         loader.filter_comparable = Mock()
         self.training = training = Mock(ingestion=self.ingestion, is_personalised=True)
-        bounds = Mock(record_approval=lambda _: AsyncMock())
+        bounds = Mock(wait_for_write=AsyncMock())
         self.channel = ApprovedChannel(self._context, loader, training, bounds)
 
     async def join_network(self):

@@ -1,7 +1,6 @@
 """A real `peermoe cluster up`, controlled as an outside tool would: through cluster.json alone."""
 
 import json
-import os
 import signal
 import subprocess
 from dataclasses import replace
@@ -12,10 +11,9 @@ import safetensors.numpy
 
 from peermoe.data.generate import generate_clinics, write_data_directory
 from peermoe.data.links import Link, write_links
-from peermoe.testing.cluster import processes
 from peermoe.testing.cluster.manifest import load_manifest
-from peermoe.testing.cluster.node_state import copy_state, replace_state
 from tests.support.commands import PEERMOE, format_contribution_path, send_request, wait_until
+from tests.support.driver import CommandDriver
 
 COORDINATOR = "coordinator"
 
@@ -69,6 +67,13 @@ class NodeApis:
             COORDINATOR, "/v1/status", lambda status: status["round"] >= round_number, timeout_s
         )
 
+    def partition_node(self, name, scope="all"):
+        """`scope` is "all", "peers", or "none" to heal."""
+        self.post_json(name, "/v1/faults/partition", {"scope": scope})
+
+    def arm_crash(self, name, point):
+        self.post_json(name, "/v1/faults/crash", {"point": point})
+
     def save_constant_delta(self, clinic, expert, value, example_count):
         """Return the contribution's id."""
         request = self.create_constant_delta(clinic, expert, value, example_count)
@@ -89,15 +94,26 @@ class NodeApis:
         return [record for record in records if record_type in (None, record["type"])]
 
 
-class LocalCluster(NodeApis):
+class LocalCluster(NodeApis, CommandDriver):
     """A context manager. `arguments` go to `cluster up`; nodes are addressed by name.
 
     Notes are generated with `data_options` (see `write_test_data`) unless `data_directory` is given.
     """
 
+    start_timeout_s = 120
+
     def __init__(
-        self, directory, *arguments, clinic_count=6, data_directory=None, faults=None, **data_options
+        self,
+        directory,
+        *arguments,
+        clinic_count=6,
+        data_directory=None,
+        faults=None,
+        environment=None,
+        **data_options,
     ):
+        super().__init__()
+        self._environment = environment
         self.directory = directory
         self.state_directory = directory / "state"
         self.data_directory = data_directory or directory / "data"
@@ -106,7 +122,6 @@ class LocalCluster(NodeApis):
         self.output_file = directory / "launcher.log"
         self.arguments = list(arguments)
         self.launcher = None
-        self._restarted_processes = []
         if data_directory is None:
             write_test_data(self.data_directory, clinic_count, **data_options)
         if faults is not None:
@@ -142,8 +157,8 @@ class LocalCluster(NodeApis):
         paths = ["--data", self.data_directory, "--state", self.state_directory, "--report", self.report_file]
         command = [*PEERMOE, "cluster", "up", *map(str, [*paths, *(arguments or self.arguments)])]
         with self.output_file.open("ab") as output:
-            self.launcher = subprocess.Popen(command, stdout=output, stderr=output)
-        self._wait_for_file(self.manifest_file, 120)
+            self.launcher = subprocess.Popen(command, stdout=output, stderr=output, env=self._environment)
+        self._wait_for_file(self.manifest_file, self.start_timeout_s)
         self.manifest = load_manifest(self.manifest_file)
         self.nodes = {node.name: node for node in self.manifest.nodes}
         self.clinic_names = [node.name for node in self.manifest.clinics]
@@ -156,9 +171,9 @@ class LocalCluster(NodeApis):
         try:
             return self.launcher.wait(60)
         finally:
-            for process in (self.launcher, *self._restarted_processes):
-                process.kill()
-                process.wait()
+            self.launcher.kill()
+            self.launcher.wait()
+            self.kill_started_processes()
 
     def wait_for_report(self, timeout_s=180):
         self._wait_for_file(self.report_file, timeout_s)
@@ -178,52 +193,11 @@ class LocalCluster(NodeApis):
 
     # Faults
 
-    def get_pid(self, name):
-        return int(Path(self.nodes[name].pid_file).read_text())
-
-    def pause_node(self, name):
-        os.kill(self.get_pid(name), signal.SIGSTOP)
-        processes.wait_for_pause(self.get_pid(name))
-
-    def resume_node(self, name):
-        os.kill(self.get_pid(name), signal.SIGCONT)
-
-    def kill_nodes(self, *names):
-        # A process that has just started has not replaced its predecessor's pid file yet.
-        commands = [self.nodes[name].command for name in names]
-        started_pids = [
-            process.pid
-            for process in self._restarted_processes
-            if process.args in commands and process.poll() is None
-        ]
-        processes.kill_processes([*map(self.get_pid, names), *started_pids])
-
-    def wait_for_exit(self, name, timeout_s=60):
-        assert not processes.wait_for_exit([self.get_pid(name)], timeout_s), f"{name} is still running"
-
-    def partition_node(self, name, scope="all"):
-        """`scope` is "all", "peers", or "none" to heal."""
-        self.post_json(name, "/v1/faults/partition", {"scope": scope})
-
-    def arm_crash(self, name, point):
-        self.post_json(name, "/v1/faults/crash", {"point": point})
-
     def start_node(self, name, *, wait=True):
-        """Run the stopped node's `command`, and return its process."""
-        with open(self.nodes[name].log_file, "ab") as log:
-            process = subprocess.Popen(self.nodes[name].command, stdout=log, stderr=log)
-        self._restarted_processes.append(process)
+        process = super().start_node(name)
         if wait:
             self.wait_for_ready(name)
         return process
-
-    def copy_node_state(self, name):
-        """Return a crash-consistent copy of the running node's state, for `roll_back_node`."""
-        copy_directory = self.directory / f"copy-{name}-{os.urandom(4).hex()}"
-        self.pause_node(name)
-        copy_state(Path(self.nodes[name].state_directory), copy_directory)
-        self.resume_node(name)
-        return copy_directory
 
     def restart_node(self, name, *, wait=True):
         self.kill_nodes(name)
@@ -235,5 +209,5 @@ class LocalCluster(NodeApis):
     def roll_back_node(self, name, copy_directory, *, wait=True):
         """Restart the node on `copy_directory`, which is consumed."""
         self.kill_nodes(name)
-        replace_state(Path(self.nodes[name].state_directory), copy_directory)
+        self.replace_state(name, copy_directory)
         return self.start_node(name, wait=wait)

@@ -3,7 +3,6 @@
 import csv
 import io
 import shutil
-import subprocess
 from contextlib import ExitStack
 
 from peermoe.cli.node_api import create_api, load_node_config
@@ -11,19 +10,20 @@ from peermoe.config import format_address
 from peermoe.testing.cluster.addresses import list_addresses, reserve_blocks
 from tests.support.cluster import COORDINATOR, NodeApis, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
+from tests.support.driver import CommandDriver
 
 STANDBY = "standby"
 # Every clinic trains the same expert, because a masked merge needs three authors.
 SMALL_MODEL = ("--model", "synthetic", "--expert-size", "64KiB", "--model-option", "hot_clinic_fraction=1")
 
 
-class Deployment(NodeApis):
+class Deployment(NodeApis, CommandDriver):
     """A context manager. Each node has the directory `directory / name`."""
 
     def __init__(self, directory, *init_arguments, clinic_count=6, host=None):
+        super().__init__()
         self.directory = directory
         self.clinic_names = [f"clinic-{index:04d}" for index in range(clinic_count)]
-        self.processes = {}
         self._resources = ExitStack()
         self._addresses = iter(list_addresses(reserve_blocks(1, [], self._resources)))
         self.coordinator_host, self.port = next(self._addresses)
@@ -42,8 +42,7 @@ class Deployment(NodeApis):
         return self
 
     def __exit__(self, *_):
-        for name in list(self.processes):
-            self.kill_node(name)
+        self.kill_started_processes()
         self._resources.close()
         # A failed task is only logged, so no other assertion would notice it.
         for log_file in self.directory.glob("*.log"):
@@ -84,9 +83,8 @@ class Deployment(NodeApis):
 
     def start_node(self, name, *arguments):
         config_file = self.get_config_file(name)
-        with (self.directory / f"{name}.log").open("ab") as log:
-            command = [*PEERMOE, config_file.stem, "run", "--config", config_file, *map(str, arguments)]
-            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+        command = [*PEERMOE, config_file.stem, "run", "--config", config_file, *map(str, arguments)]
+        return self.start_process(name, command, self.directory / f"{name}.log")
 
     def start_coordinator(self, name=COORDINATOR):
         """Return once it listens, which is before its ledger runs."""
@@ -113,9 +111,8 @@ class Deployment(NodeApis):
         process.wait()
 
     def kill_node(self, name):
-        process = self.processes.pop(name)
-        process.kill()
-        process.wait()
+        self.kill_nodes(name)
+        self.processes.pop(name).wait()
 
     def read_log(self, name):
         return (self.directory / f"{name}.log").read_text()

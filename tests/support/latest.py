@@ -102,8 +102,8 @@ class Clinic:
     async def predict_weight(self, min_versions=()):
         """Return the version of expert 0, and whether a `BiasTrainer`'s fit belongs to it."""
         bundle = await self.latest.select_bundle(dict(min_versions))
-        parts = await Predictor(["fitted", "read"], HOST_ENVIRONMENT).predict_texts(
-            ["note"], bundle._replace(spec=None)
+        parts = await Predictor(HOST_ENVIRONMENT).predict_texts(
+            ["note"], bundle._replace(spec=Mock(labels=["fitted", "read"]))
         )
         (row,) = json.loads(b"".join(parts))["predictions"]
         return row["experts"][0]["version"], row["probabilities"]["fitted"] == row["probabilities"]["read"]

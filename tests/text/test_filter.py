@@ -185,3 +185,12 @@ def test_clinical_word_in_capitals_is_kept_beside_an_unknown_word(text, expected
 )
 def test_name_inside_a_sentence_in_capitals_is_removed(name):
     assert filter_text(f"FELL AT HOME WITH {name} AND HIT HEAD") == "FELL AT HOME WITH AND HIT HEAD"
+
+
+def test_comment_in_a_vocabulary_file_ends_at_a_carriage_return(tmp_path):
+    (path := tmp_path / "words.txt").write_bytes(b"# local words\rqsofapos\r")
+    assert read_vocabulary(path).additions == ("qsofapos",)
+
+
+def test_numero_sign_is_no_negation():
+    assert normalise_text("seizure: \u2116 2") == "seizure: number 2"

@@ -90,6 +90,13 @@ async def test_grant_pays_for_a_download_at_once_and_expires_at_the_close(tmp_pa
         assert sum(levels) <= 0.15 * ALLOWANCE_BYTES
 
 
+async def test_large_frame_that_the_grant_covers_waits_for_no_further_iteration(tmp_path):
+    async with open_link(tmp_path) as (_, coordinator, _):
+        coordinator.limiter.open_round()
+        coordinator.connection.send_notification(bytes(100_000))
+        assert not coordinator.connection.is_throttled
+
+
 async def test_stopping_clinic_passes_its_tokens_to_the_coordinator(tmp_path):
     async with open_link(tmp_path) as (clinic, coordinator, _):
         for end, level in ((clinic, 10_000), (coordinator, 0)):

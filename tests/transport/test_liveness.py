@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from peermoe.runtime.tasks import TaskOwner
-from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
+from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector, Target
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.pool import Peer, PeerPool
 from tests.deterministic.runtime import Process, World
@@ -14,10 +14,8 @@ from tests.deterministic.runtime import Process, World
 ROUND_TRIP_S = 0.05
 
 
-class Target:
+class FakeConnection(Target):
     """A connection whose peer answers each probe after `answer_delay_s`, or with None never."""
-
-    is_partitioned = False
 
     def __init__(self, detector, answer_delay_s=None, awaited_count=1):
         self.statistics = TcpStatistics(*[0] * 14)._replace(round_trip_us=int(ROUND_TRIP_S * 1e6))
@@ -34,12 +32,6 @@ class Target:
 
     def count_awaited(self):
         return self.awaited_count
-
-    def count_uploads(self):
-        return 0
-
-    def compute_probe_delay(self):
-        return 0.0
 
     def send_probe(self):
         self.probe_count += 1
@@ -65,7 +57,7 @@ class Node:
         self.detector = self.process.run_function(FailureDetector, policy, lambda: False)
 
     def add_target(self, *arguments):
-        return self.process.run_function(Target, self.detector, *arguments)
+        return self.process.run_function(FakeConnection, self.detector, *arguments)
 
 
 def test_silent_peer_is_suspect_before_it_is_stalled_and_until_it_answers():
@@ -77,12 +69,17 @@ def test_silent_peer_is_suspect_before_it_is_stalled_and_until_it_answers():
     assert not target.lease.is_suspect
 
 
-@pytest.mark.parametrize(("elapsed_s", "is_suspect"), [(5, False), (35, True)])
-def test_no_peer_is_suspect_soon_after_another_has_answered_late(elapsed_s, is_suspect):
+@pytest.mark.parametrize(
+    ("elapsed_s", "has_calls", "is_suspect"), [(5, True, False), (35, True, True), (3600, False, False)]
+)
+def test_no_peer_is_suspect_soon_after_another_has_answered_late(elapsed_s, has_calls, is_suspect):
     node = Node()
     busy = node.add_target(0.4)
     node.world.run_until(1)
     busy.awaited_count = 0
+    for time_s in range(2, elapsed_s) if has_calls else ():
+        node.world.run_until(time_s)
+        node.add_target(ROUND_TRIP_S, 0)
     node.world.run_until(elapsed_s)
     silent = node.add_target()
     node.world.run_until(elapsed_s + 0.55)
@@ -107,6 +104,17 @@ def test_paused_peer_stalls_within_a_second_and_keeps_its_connection():
     node.world.run_until(60)
     assert paused.stall_times[0] <= 0.8 < unreachable.stall_times[0] <= 1.1
     assert (paused.is_closed, unreachable.is_closed) == (False, True)
+
+
+def test_paused_peer_with_a_closed_receive_window_stalls_as_soon_beside_a_congested_uplink():
+    node = Node()
+    node.detector._is_uplink_congested = lambda: True
+    paused = node.add_target()
+    paused.is_acknowledging = False
+    paused.add_counts(unsent_bytes=1 << 20)
+    node.world.run_until(60)
+    assert paused.stall_times[0] <= 0.8
+    assert not paused.is_closed
 
 
 def test_acknowledgement_of_a_proxy_is_no_delivery():
@@ -140,6 +148,14 @@ def test_busy_peer_is_suspected_once_and_does_not_delay_other_verdicts():
     paused = node.add_target()
     node.world.run_until(20.8)
     assert len(busy.stall_times) == len(paused.stall_times) == 1
+
+
+@pytest.mark.parametrize("answer_delay_s", [1.4, 2.4])
+def test_timeout_covers_the_whole_delay_of_an_answer_that_ended_a_stall(answer_delay_s):
+    node = Node()
+    busy = node.add_target(answer_delay_s)
+    node.world.run_until(20)
+    assert len(busy.stall_times) == 1
 
 
 def test_own_pause_expires_no_lease():

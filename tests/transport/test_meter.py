@@ -48,7 +48,7 @@ async def open_metered_connection(directory):
 @pytest.mark.parametrize("message_sizes", [[1000], [400, 400, 400], [12_000]])
 async def test_meter_includes_the_payload_of_received_duplicates(tmp_path, message_sizes):
     async with open_metered_connection(tmp_path) as (meter, _, *connections):
-        sockets = [connection._stream._socket for connection in connections]
+        sockets = [connection._outflows.stream.socket for connection in connections]
 
         def count_sent_bytes():
             return sum(
@@ -69,7 +69,7 @@ async def test_meter_includes_the_payload_of_received_duplicates(tmp_path, messa
 
 async def test_closing_a_retransmitting_connection_resets_it(tmp_path):
     async with open_metered_connection(tmp_path) as (meter, _, connection, accepted):
-        drop_received_packets(client_socket := connection._stream._socket)
+        drop_received_packets(client_socket := connection._outflows.stream.socket)
         connection.send_notification(bytes(1000))
         await read_meter_until(meter, lambda: count_timeouts(client_socket) >= 2)
         # A FIN would wait behind this data.

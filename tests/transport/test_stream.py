@@ -8,7 +8,9 @@ import struct
 import pytest
 import uvloop
 
+from peermoe.config import LinkConfig
 from peermoe.enrolment.authority import Authority, load_certificate, load_key
+from peermoe.transport.connection import BulkData
 from tests.transport.nodes import open_network
 
 
@@ -30,7 +32,7 @@ def send_at_once(connection, content):
 def wait_for_event(connection, event):
     """Blocks the event loop, so that it reads nothing in the meantime."""
     poller = select.poll()
-    poller.register(connection._stream._socket, event)
+    poller.register(connection._outflows.stream.socket, event)
     assert poller.poll(60_000)
 
 
@@ -50,9 +52,9 @@ async def test_one_wakeup_reads_a_backlog_of_short_records_up_to_a_limit(tmp_pat
         for number in range(100):
             send_at_once(dialled, number)
         # The FIN follows the data.
-        socket.socket.shutdown(dialled._stream._socket, socket.SHUT_WR)
+        socket.socket.shutdown(dialled._outflows.stream.socket, socket.SHUT_WR)
         wait_for_event(accepted, select.POLLRDHUP)
-        accepted._stream._read_records()
+        accepted._outflows.stream._poller.read_streams()
         assert recorder.bodies == [bytes([number]) for number in range(64)]
 
 
@@ -65,7 +67,7 @@ async def test_write_after_an_idle_period_restarts_bbr_and_keeps_the_window(tmp_
 
     async with open_network(tmp_path) as network:
         dialled, _ = await open_connection(network, NotificationRecorder())
-        stream, raw = dialled._stream, dialled._stream._socket
+        stream, raw = dialled._outflows.stream, dialled._outflows.stream.socket
         if not stream._uses_bbr:
             pytest.skip("the kernel does not offer BBR")
         window, bandwidth = read_state()
@@ -74,6 +76,25 @@ async def test_write_after_an_idle_period_restarts_bbr_and_keeps_the_window(tmp_
         # The empty write sends nothing, so no acknowledgement adds a new sample.
         stream.write_data(b"")
         assert read_state() == (window, 0)
+
+
+@pytest.mark.parametrize(("queue_delay_us", "is_limited"), [(25_000, True), (0, False)])
+async def test_declared_downlink_limits_a_burst_unless_no_queue_forms(tmp_path, queue_delay_us, is_limited):
+    def read_limit_mbps():
+        so_max_pacing_rate = 47
+        value = outflows.stream.socket.getsockopt(socket.SOL_SOCKET, so_max_pacing_rate, 4)
+        return struct.unpack("I", value)[0] / 125_000
+
+    async with open_network(tmp_path) as network:
+        outflows = (await open_connection(network, NotificationRecorder()))[0]._outflows
+        statistics = outflows.read_statistics()._replace(min_round_trip_us=50_000)
+        outflows.add_flow(1, BulkData(memoryview(bytes(1000)), 5))
+        outflows.start_burst(statistics)
+        assert read_limit_mbps() == pytest.approx(1.05 * LinkConfig().downlink_mbps)
+        outflows._limited_since -= 1
+        outflows.adapt_to_path(statistics._replace(round_trip_us=50_000 + queue_delay_us))
+        outflows.start_burst(statistics)
+        assert (read_limit_mbps() < 1000) == is_limited
 
 
 @pytest.mark.parametrize("run_loop", [uvloop.run, asyncio.run])

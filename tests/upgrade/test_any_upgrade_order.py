@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermoe.transport.frames import PROTOCOL_VERSION
 from tests.enrolment.test_credentials import create_token, get_token_status
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import run_peermoe, wait_until
@@ -35,7 +36,8 @@ def wait_for_contributions(deployment):
 
 def is_refused_by_name(deployment, clinic):
     status = deployment.run_command(deployment.wait_for_active_coordinator(), "status").stdout
-    return any(clinic in line and "protocol version 3, expected 5" in line for line in status.splitlines())
+    refusal = f"protocol version 3, expected {PROTOCOL_VERSION}"
+    return any(clinic in line and refusal in line for line in status.splitlines())
 
 
 def list_merged_ids(records):

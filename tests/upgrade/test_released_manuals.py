@@ -19,6 +19,7 @@ REMOVED_ELEMENTS = {
     "a601946": {"peermoe cluster up --reduction", "peermoe benchmark round --reduction"},
     "5fe5481": set(),
     "033d81e": set(),
+    "49f2097e": set(),
 }
 
 pytestmark = pytest.mark.parametrize("commit", REMOVED_ELEMENTS)
@@ -42,7 +43,7 @@ def test_options_and_imported_signatures_remain_or_have_an_upgrade_step(extract_
     if importlib.util.find_spec("torch") is None:
         python_names = [name for name in python_names if ".pytorch." not in name]
     released = list_interface(python_names, PYTHONPATH=str(directory / "src"))
-    has_channels = commit == "033d81e"
+    has_channels = commit in ("033d81e", "49f2097e")
     assert ("peermoe promote" in released) == has_channels, "the released code was not imported"
     assert "peermoe.model.builtin.create_spec options" in released
     assert released - list_interface(python_names) == REMOVED_ELEMENTS[commit]

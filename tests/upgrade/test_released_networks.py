@@ -15,8 +15,8 @@ from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe, wait_until
 from tests.support.sweeps import mark_exhaustive
 
-FIRST_COMMIT, SECOND_COMMIT, LAST_COMMIT = "a601946", "5fe5481", "033d81e"
-LATER_COMMITS = (SECOND_COMMIT, LAST_COMMIT)
+FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT, LAST_COMMIT = "a601946", "5fe5481", "033d81e", "49f2097e"
+LATER_COMMITS = (SECOND_COMMIT, THIRD_COMMIT, LAST_COMMIT)
 ROUND_COUNT = 3
 CLINIC = "clinic-0005"
 EXPERTS = ("shared", *range(64))
@@ -87,7 +87,7 @@ def predict_offline(model_file, texts, *options, **keywords):
             *((FIRST_COMMIT, model) for model in ("builtin", "builtin-1MB", "pytorch")),
             *itertools.product(LATER_COMMITS, ("builtin", "neural", "pytorch")),
         ],
-        excluding=[(FIRST_COMMIT, "builtin"), (SECOND_COMMIT, "builtin"), (LAST_COMMIT, "builtin")],
+        excluding=[(commit, "builtin") for commit in (FIRST_COMMIT, *LATER_COMMITS)],
     ),
 )
 def test_released_network_resumes(
@@ -131,8 +131,8 @@ def test_released_network_resumes(
         assert reserve_blocks(1, blocks, port_reservations) == blocks
         probabilities = predict_offline(model_file, texts, *offline_options)
     assert records[0]["encoding"] == ("lowrank" if has_releases else "int4")
-    # The forced split identifies the code of 0.2.2, which has channels.
-    has_channels = commit == LAST_COMMIT
+    # The forced split identifies the code of 0.2.2 and 0.4.0, which have channels.
+    has_channels = commit in (THIRD_COMMIT, LAST_COMMIT)
     assert ("channel" in answer) == has_channels, "the first run did not use the released code"
     assert predict_offline(model_file, texts, *offline_options) == pytest.approx(probabilities, abs=0.02)
 

@@ -9,6 +9,7 @@ from peermoe.audit.network import iterate_holdings
 from peermoe.coordinator.core.rollbacks import roll_back_model
 from peermoe.errors import RefusalError
 from peermoe.ledger import records
+from peermoe.ledger.delta_history import History
 from peermoe.ledger.state import LedgerState
 from tests.ledger.builders import build_commit, build_save, create_joined_state
 from tests.ledger.test_state import build_rollback, merge_contribution, split_clinic
@@ -36,7 +37,7 @@ def load_released_snapshot(state):
 
 def find_restored_version(state, round_number):
     repairer = mock.Mock(**{"gather_holders.return_value": ("c", "d")})
-    restored = roll_back_model(mock.Mock(state=state), repairer, round_number, {})
+    restored = roll_back_model(mock.Mock(state=state, history=History()), repairer, round_number)
     return next(record.restored_version for record in restored if record.lineage == 0)
 
 

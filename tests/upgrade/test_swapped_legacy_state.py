@@ -42,7 +42,7 @@ def stop_with_waiting_delta(deployment, commit):
     weights = deployment.send_request(CLINIC, "GET", f"/v1/experts/{expert}/weights").body
     delta = {name: np.full_like(tensor, 1e-3) for name, tensor in safetensors.numpy.load(weights).items()}
     wait_for_checkpoints(deployment)
-    deployment.post_json(CLINIC, "/v1/faults/partition", {"scope": "peers"})
+    deployment.partition_node(CLINIC, "peers")
     path = f"/v1/experts/{expert}/contributions?base_version=0&base_digest={base['digest']}&example_count=9"
     assert deployment.send_request(CLINIC, "POST", path, safetensors.numpy.save(delta)).status == 503
     for name in list(deployment.processes):

@@ -139,7 +139,7 @@ def crash_coordinator_between_plan_and_commit(network):
         network.kill_nodes(name, standby_name)
         command[2] = f"{__package__}.stalled_commit"
         network.start_nodes(standby_name)
-        command[2], process = "peermoe", network._restarted_processes[-1]
+        command[2], process = "peermoe", network.processes[standby_name]
         assert network.run_rounds_until(process.poll, "the crash") == -signal.SIGKILL
         with network.pause_nodes(*paused_names):
             network.start_nodes(name, standby_name)

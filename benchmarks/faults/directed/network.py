@@ -23,7 +23,6 @@ from benchmarks.faults.directed import model
 from peermoe.model.synthetic import TENSOR_NAME
 from peermoe.storage.files import replace_file
 from peermoe.testing.checker.workload import TEXTS
-from peermoe.testing.cluster.node_state import replace_state
 from tests.support.cluster import LocalCluster
 from tests.support.commands import format_contribution_path, wait_until
 
@@ -415,7 +414,7 @@ class Network(LocalCluster):
         self.kill_nodes(*copies)
         self.log_event("replace_disks", copies={name: str(copy) for name, copy in copies.items()})
         for name, copy in copies.items():
-            replace_state(Path(self.nodes[name].state_directory), copy)
+            self.replace_state(name, copy)
 
     def replace_witness_database(self, name, copy):
         """Only the stopped node's ledger copy is lost or old; its blobs stay."""

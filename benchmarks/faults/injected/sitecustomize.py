@@ -64,8 +64,8 @@ def scale_masked_terms(factor: int) -> None:
 def inject_double_merge() -> None:
     """Both roots add one contribution in 16 twice, so their digests agree and the ledger looks correct."""
 
-    def add_twice(self: Any, original: Any, total: Any, terms: Any) -> None:
-        original(self, total, [*terms, *(term for term in terms if is_affected(term[0]))])
+    def add_twice(self: Any, original: Any, total: Any, terms: Any, *options: Any) -> None:
+        original(self, total, [*terms, *(term for term in terms if is_affected(term[0]))], *options)
 
     wrap_method(UpdateCodec, "add_contributions", add_twice)
     scale_masked_terms(2)
@@ -74,8 +74,8 @@ def inject_double_merge() -> None:
 def inject_lost_contribution() -> None:
     """Both roots leave out one contribution in 16, which the ledger still lists as merged."""
 
-    def skip_terms(self: Any, original: Any, total: Any, terms: Any) -> None:
-        original(self, total, [term for term in terms if not is_affected(term[0])])
+    def skip_terms(self: Any, original: Any, total: Any, terms: Any, *options: Any) -> None:
+        original(self, total, [term for term in terms if not is_affected(term[0])], *options)
 
     wrap_method(UpdateCodec, "add_contributions", skip_terms)
     scale_masked_terms(0)

@@ -5,7 +5,6 @@ the ledger puts a contribution in one batch for good, so no restart or old disk 
 """
 
 import asyncio
-import logging
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
@@ -13,7 +12,7 @@ import msgspec
 from peermoe.blobs.download import create_transfer
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.messages import PartialSum, Priority, SumSeeds
-from peermoe.blobs.partial_sums import offer_sum, receive_sum
+from peermoe.blobs.partial_sums import offer_sum, request_sum
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, UNAVAILABLE_CODE, SumNode, compute_plan_hash
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.durations import OPERATION_TIMEOUT_S, AdaptiveTimeout
@@ -25,9 +24,6 @@ from peermoe.masking.ring import RingVector, Shape
 from peermoe.masking.shares import Seeds, create_seed_set, select_seeds
 from peermoe.runtime.tasks import Signal, TaskOwner, Worker, discard_futures
 from peermoe.transport.connection import BulkData, Connection
-from peermoe.transport.endpoint import Peer
-
-logger = logging.getLogger(__name__)
 
 _MAX_AUTHORISED_COUNT = 4096
 # From this size of a batch, asking two responders at once adds under a tenth to its holders' uploads.
@@ -103,7 +99,7 @@ class MaskSums:
         transfer = await self._worker.run_sized(
             shape.size // 4, create_transfer, answer.encode_vector(), Priority.MERGE
         )
-        return offer_sum(self._exchange, self._tasks, transfer, [])
+        return offer_sum(self._exchange, self._tasks, transfer)
 
     async def obtain_mask_sum(self, node: SumNode) -> RingVector:
         """Return the weighted sum of all masks of the batch. Raises RefusalError."""
@@ -156,21 +152,31 @@ class MaskSums:
         """Other responders are asked as well if the first ones are slow, and instead if one fails."""
         keepers, get_time = [term.get_keepers() for term in node.terms], asyncio.get_running_loop().time
         peers = {peer.name: peer for term in node.terms for peer in term.holders if peer.name != self._name}
-        # Each of a group's holders asks another one first.
-        candidates = sorted(peers, key=lambda name: (name < self._name, name))
+        # The reducers have the fastest uplinks, and each of them asks another one first.
+        candidates = sorted(
+            peers, key=lambda name: (peers[name] not in node.reducers, name < self._name, name)
+        )
         is_redundant = (
             shape.size <= MAX_SMALL_CONTRIBUTION_BYTES and len(keepers) >= _MIN_REDUNDANT_TERM_COUNT
         )
         started_at = get_time()
-        attempts: dict[asyncio.Task[list[RingVector] | str], list[str]] = {}
+        attempts: dict[asyncio.Task[dict[str, RingVector]], list[str]] = {}
+
+        async def request_answers(names: list[str]) -> dict[str, RingVector]:
+            calls = (request_sum(self._exchange, peers[name], SumSeeds(node, names)) for name in names)
+            answers = zip(names, await asyncio.gather(*calls), strict=True)
+            return {
+                name: RingVector.decode_vector(answer.data, shape)
+                for name, answer in answers
+                if answer and answer.size == shape.size
+            }
+
         try:
             while True:
                 busy = {name for responders in attempts.values() for name in responders}
                 responders = choose_responders(keepers, self._name, [n for n in candidates if n not in busy])
                 if responders is not None:
-                    request = SumSeeds(node, responders)
-                    attempt = self._request_answers([peers[name] for name in responders], request, shape)
-                    attempts[self._tasks.start_task(attempt)] = responders
+                    attempts[self._tasks.start_task(request_answers(responders))] = responders
                     if is_redundant and len(attempts) == 1:
                         continue
                 if not attempts:
@@ -178,33 +184,13 @@ class MaskSums:
                 is_hedging = responders is not None and len(attempts) == 1
                 timeout_s = self._hedge_timeout.compute_timeout_s() if is_hedging else None
                 await asyncio.wait(attempts, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-                for task in [task for task in attempts if task.done()]:
-                    del attempts[task]
-                    if not isinstance(result := task.result(), str):
+                for attempt in [attempt for attempt in attempts if attempt.done()]:
+                    if not (failed := attempts.pop(attempt) - attempt.result().keys()):
                         self._hedge_timeout.record_duration(get_time() - started_at)
-                        return result
-                    candidates.remove(result)
+                        return list(attempt.result().values())
+                    candidates = [name for name in candidates if name not in failed]
         finally:
             discard_futures(attempts)
-
-    async def _request_answers(
-        self, peers: list[Peer], request: SumSeeds, shape: Shape
-    ) -> list[RingVector] | str:
-        """Return all answers, or the name of a responder that has failed."""
-
-        async def request_answer(peer: Peer) -> RingVector | str:
-            try:
-                connection = await self._exchange.endpoint.connect_peer(peer)
-                reply = await connection.call_peer(request, PartialSum)
-                transfer = await receive_sum(self._exchange, connection, reply, Priority.MERGE)
-                return RingVector.decode_vector(transfer.data, shape)
-            except (ConnectionError, RefusalError, ValueError) as error:
-                logger.info("the responder %s failed: %s", peer.name, error)
-                return peer.name
-
-        answers = await asyncio.gather(*map(request_answer, peers))
-        failed = [answer for answer in answers if isinstance(answer, str)]
-        return failed[0] if failed else [answer for answer in answers if not isinstance(answer, str)]
 
 
 def _sum_masks(node: SumNode, seeds: Sequence[Seeds], shape: Shape) -> RingVector:

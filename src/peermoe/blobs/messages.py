@@ -10,7 +10,7 @@ from peermoe.blobs.plan import SumNode
 from peermoe.blobs.store import Digest, Pin
 from peermoe.masking.shares import ShareIndex
 from peermoe.transport.endpoint import Peer
-from peermoe.transport.frames import BACKGROUND_PRIORITY, DEFERRABLE_PRIORITY
+from peermoe.transport.frames import BACKGROUND_PRIORITY
 
 Count = Annotated[int, msgspec.Meta(ge=0)]
 PriorityValue = Annotated[int, msgspec.Meta(ge=1, le=255)]
@@ -25,7 +25,7 @@ class Priority(enum.IntEnum):
     SHARED_UPDATE = 100
     REPAIR = BACKGROUND_PRIORITY
     BACKLOG = 180
-    REFRESH = DEFERRABLE_PRIORITY
+    REFRESH = 200
 
 
 class Sources(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -79,7 +79,8 @@ class Reduce(_Request, frozen=True):
     """Compute and offer the node's sum."""
 
     node: SumNode
-    priority: PriorityValue
+    # Whether another reducer is asked at the same time, so that the reply should not have a large sum.
+    is_redundant: bool = False
 
 
 class SumSeeds(_Request, frozen=True):
@@ -92,6 +93,5 @@ class SumSeeds(_Request, frozen=True):
 class PartialSum(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
     size: Count
-    contribution_ids: list[str]
     # A small sum itself, which saves the round trip of a `Fetch`.
-    data: bytes | None = None
+    data: memoryview | None = None

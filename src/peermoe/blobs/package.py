@@ -7,18 +7,13 @@ own package. See docs/protocol.md.
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
 
 from peermoe.blobs.blocks import NO_BLOCKS, Blocks, encode_blocks
-from peermoe.blobs.codec import (
-    FLOAT32,
-    LOW_RANK,
-    Buffer,
-    get_encoding,
-)
+from peermoe.blobs.codec import FLOAT32, LOW_RANK, Buffer, get_encoding
 from peermoe.blobs.coordinates import multiply_factors
 from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.released import Seed
@@ -45,6 +40,15 @@ _FORMAT_VERSION, _RELEASED_FORMAT_VERSION = 2, 1
 _MIN_SHARED_BYTES: Final = 128 << 10
 
 InitialTensors = Mapping[str, Vector | FactoredMatrix]
+
+
+class MergedVersion(NamedTuple):
+    package: Buffer
+    weights: Buffer
+    digest: str
+    step: Buffer
+    # None under a lossless encoding.
+    remainder: Buffer | None
 
 
 class _State(msgspec.Struct, frozen=True, array_like=True):
@@ -129,14 +133,12 @@ class PackageCodec:
         remainders: Sequence[Buffer],
         folds: bool,
         initial_file: memoryview | None = None,
-    ) -> tuple[Buffer, Buffer, str, Buffer]:
-        """Return the child's package, weights file, digest and step. Leaves its rounding error in `total`.
-
-        Overwrites `initial_file`, which is from `create_initial_file`.
-        """
+    ) -> MergedVersion:
+        """With `folds`, the child has the next generation of bases. Overwrites `total` and `initial_file`."""
         if not self.codec.has_coordinates:
             weights = self._add_to_weights(parent, dense_step := self.codec.extract_step(total, remainders))
-            return weights, weights, compute_digest(weights), dense_step
+            digest = compute_digest(weights)
+            return MergedVersion(weights, weights, digest, dense_step, self.codec.encode_remainder(total))
         contents = self._read_package(expert, parent)
         step = self._extract_step(expert, contents.state, total, remainders, folds)
         contents = self._apply_step(expert, contents, step)
@@ -144,7 +146,7 @@ class PackageCodec:
         package = _pack_blob(PACKAGE_MAGIC, digest, contents)
         # Without a snapshot, a package is no larger than a step, and needs no parent.
         step_blob = _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package
-        return package, weights, digest, step_blob
+        return MergedVersion(package, weights, digest, step_blob, self.codec.encode_remainder(total))
 
     @use_default_float_environment()
     def append_step(self, expert: int, package: Buffer, step: Buffer, digest: str) -> Buffer:

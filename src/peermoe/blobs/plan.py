@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import chain
 from typing import Literal
 
@@ -118,13 +118,25 @@ def compute_plan_hash(plan: MergePlan | SumNode) -> bytes:
 
 
 def create_batch_node(
-    terms: Sequence[Term], unit: float, generation: int, keys: dict[str, bytes], roots: Collection[str]
+    terms: Sequence[Term],
+    unit: float,
+    generation: int,
+    keys: dict[str, bytes],
+    roots: Collection[str],
+    get_uplink_mbps: Callable[[str], float] = lambda _: 0.0,
 ) -> SumNode:
-    """The peers that hold most of the batch open it: two, or else all roots that are among them."""
+    """The fastest peers that hold most of the batch open it: two, or else all roots that are among them."""
     counts = Counter(peer for term in terms for peer in term.holders)
-    ranked = sorted(
-        counts, key=lambda peer: (2 * counts[peer] <= len(terms), peer.name not in roots, -counts[peer])
-    )
+
+    def rank_peer(peer: Peer) -> tuple[bool, bool, float, int]:
+        return (
+            2 * counts[peer] <= len(terms),
+            peer.name not in roots,
+            -get_uplink_mbps(peer.name),
+            -counts[peer],
+        )
+
+    ranked = sorted(counts, key=rank_peer)
     reducers = ranked[:2] + [
         peer for peer in ranked[2:] if peer.name in roots and 2 * counts[peer] > len(terms)
     ]

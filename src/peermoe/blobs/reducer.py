@@ -2,24 +2,25 @@
 
 import asyncio
 import contextlib
-import logging
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
-from itertools import accumulate, chain, islice, pairwise
-from typing import NamedTuple, TypeVar
+from itertools import takewhile
+from typing import TypeVar
 
 import numpy as np
 
 from peermoe.blobs.codec import MAX_MAGNITUDE, Buffer
 from peermoe.blobs.download import Transfer, create_transfer
 from peermoe.blobs.exchange import BlobExchange
+from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.mask_sums import MaskSums, select_buffer_terms
 from peermoe.blobs.messages import PartialSum, Priority, Reduce, Sources
-from peermoe.blobs.partial_sums import MAX_SMALL_SUM_BYTES, offer_sum, receive_sum
+from peermoe.blobs.partial_sums import offer_sum, request_sum
 from peermoe.blobs.plan import UNAVAILABLE_CODE, Batch, SumNode, Term, compute_plan_hash
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
-from peermoe.durations import POLL_S, STALL_S
+from peermoe.durations import HTTP_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.masking.batches import decode_sum, read_opened_sum
 from peermoe.masking.contribution import MaskedBlob
@@ -27,37 +28,28 @@ from peermoe.masking.ring import RingVector
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import TaskOwner, Worker, discard_futures, wait_for_first_result
 from peermoe.transport.connection import BulkData
-from peermoe.transport.endpoint import Peer
-
-logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+# The unit and the terms, which determine a batch's sum whoever holds and opens it.
+_BatchKey = tuple[object, ...]
 
 # Contributions are summed in chunks of this size, while the next chunk is read.
 _CHUNK_BYTES = 6 << 20
 # Sums of contributions are bound by the CPU, so running many at once would only multiply their memory.
 _MAX_LEAF_BYTES, _MIN_LEAF_SLOT_COUNT = 48 << 20, 2
-# Each root asks both reducers of a node. It downloads a larger sum only from the first that answers.
-_MAX_INLINE_SUM_BYTES = 256 << 10
+# Up to this size, a sum is cheaper to compute twice than to wait for a stall of its first reducer.
+_MAX_REDUNDANT_SUM_BYTES = 1 << 20
 
 
-class Sum(NamedTuple):
+@dataclass
+class _EarlySum:
+    """A root's sum of the batches that were sealed before their lineage, in the order of its plan."""
+
     total: UpdateSum
-    contribution_ids: list[str]
-
-
-class _EncodedSum(NamedTuple):
-    transfer: Transfer
-    contribution_ids: list[str]
-
-
-def check_coverage(node: SumNode, contribution_ids: list[str]) -> None:
-    """Raise unless `contribution_ids` names each of the node's terms exactly once."""
-    expected = {term.contribution_id for term in node.list_terms()}
-    if sorted(contribution_ids) != sorted(expected):
-        raise RefusalError(
-            "bad_partial_sum", f"{len(contribution_ids)} inputs do not cover {len(expected)} terms"
-        )
+    added_keys: list[_BatchKey] = field(default_factory=list)
+    requests: dict[_BatchKey, tuple[SumNode, asyncio.Task[Transfer | RefusalError]]] = field(
+        default_factory=dict
+    )
 
 
 class Reducer:
@@ -72,110 +64,60 @@ class Reducer:
         self.worker = worker
         self._mask_sums = mask_sums
         self._exchange = exchange
+        self._name = exchange.endpoint.identity.name
         self._codec = codec
         self._tasks = tasks
         self._vector_bytes = codec.layout.file_size
-        self._results: dict[bytes, asyncio.Future[_EncodedSum | RefusalError]] = {}
+        self._results: dict[bytes, asyncio.Task[Transfer | RefusalError]] = {}
+        self._early_sums: dict[bytes, _EarlySum] = {}
         self._leaf_slots = asyncio.Semaphore(max(_MIN_LEAF_SLOT_COUNT, _MAX_LEAF_BYTES // self._vector_bytes))
 
     async def serve_reduce(self, request: Reduce) -> PartialSum | BulkData:
         reach_crash_point("reducer.before_sum")
-        transfer, contribution_ids = await self._encode_node(request.node, request.priority)
+        transfer = _check_result(await asyncio.shield(self._start_computation(request.node)))
         reach_crash_point("reducer.after_sum")
-        return offer_sum(self._exchange, self._tasks, transfer, contribution_ids, _MAX_INLINE_SUM_BYTES)
+        return offer_sum(self._exchange, self._tasks, transfer, request.is_redundant)
 
-    def start_sum(
-        self, node: SumNode, priority: int = Priority.MERGE
-    ) -> asyncio.Future[_EncodedSum | RefusalError]:
-        """Compute once for all concurrent and closely following requests."""
-        key = compute_plan_hash(node)
-        if key not in self._results:
-            self._results[key] = asyncio.get_running_loop().create_future()
-            self._tasks.start_task(self._compute_and_retain(node, key, priority))
-        return self._results[key]
-
-    async def sum_node(self, node: SumNode, priority: int = Priority.MERGE) -> Sum:
-        sums = deque(
-            asyncio.ensure_future(self._obtain_partial_sum(child, priority)) for child in node.children
-        )
-        total, contribution_ids = self._codec.create_sum(), [term.contribution_id for term in node.terms]
-        try:
-            if node.batch:
-                await self.run_pass(
-                    1, self._add_sum, total, node, await self._open_batch(node, node.batch, priority)
-                )
-            else:
-                await self._add_terms(node.terms, partial(self._add_contributions, total), priority)
-            for child in node.children:
-                result = await sums.popleft()
-                await self.run_pass(1, self._add_sum, total, child, result.transfer.data)
-                contribution_ids.extend(result.contribution_ids)
-            return Sum(total, contribution_ids)
-        finally:
-            discard_futures(sums)
-
-    def _add_contributions(
-        self, total: UpdateSum, terms: Sequence[Term], blobs: Sequence[memoryview]
-    ) -> None:
-        add_terms = (
-            self._codec.add_without_buffers if terms[0].omits_buffers else self._codec.add_contributions
-        )
-        add_terms(total, [(blob, term.coefficient) for term, blob in zip(terms, blobs, strict=True)])
-
-    def _add_sum(self, total: UpdateSum, node: SumNode, blob: Buffer) -> None:
-        if not node.batch:
-            self._codec.add_sum(total, blob)
+    def start_sum(self, node: SumNode, topic: bytes = b"") -> None:
+        """Compute `node` for the roots or, as the root of the merge with `topic`, add it to the early sum."""
+        if not topic:
+            self._start_computation(node)
             return
-        opened = read_opened_sum(blob, self._mask_sums.get_shape(node))
-        self._codec.add_integers(total, node.batch.generation, opened.values, opened.unit)
-        # The sum has only the buffers of the newest base, which later merges may have made stale too.
-        if not max(node.terms, key=lambda term: term.base_version).omits_buffers:
-            buffers = opened.buffers.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
-            self._codec.add_buffers(total, buffers, 1.0)
+        if (early := self._early_sums.get(topic)) is None:
+            early = self._early_sums[topic] = _EarlySum(self._codec.create_sum())
+            asyncio.get_running_loop().call_later(2 * HTTP_TIMEOUT_S, self._early_sums.pop, topic)
+        request = self._tasks.start_task(self._obtain_sum(node))
+        early.requests[_get_batch_key(node)] = node, request
+        request.add_done_callback(lambda _: self._add_early_batches(early))
 
-    async def _open_batch(self, node: SumNode, batch: Batch, priority: int) -> bytes:
-        """Return the sum as its integers, which take half the bytes of a partial sum."""
-        shape = self._mask_sums.get_shape(node)
-        masked, buffer_ids = RingVector.create_zeros(shape), select_buffer_terms(node)
+    async def sum_node(self, node: SumNode, topic: bytes = b"") -> UpdateSum:
+        """Add the leading batches first, so that the early sum of `topic` can replace them bit for bit."""
+        total, batches = self._codec.create_sum(), list(takewhile(lambda child: child.batch, node.children))
+        early, added_count = self._early_sums.get(topic) or _EarlySum(total), 0
+        if early.added_keys == list(map(_get_batch_key, batches[: len(early.added_keys)])):
+            total.coordinates = {key: values.copy() for key, values in early.total.coordinates.items()}
+            total.exact, added_count = early.total.exact.copy(), len(early.added_keys)
+        requests = deque(
+            asyncio.ensure_future(self._obtain_child(child, *early.requests.get(_get_batch_key(child), ())))
+            for child in node.children[added_count:]
+        )
 
-        def add_masked_terms(terms: Sequence[Term], blobs: Sequence[memoryview]) -> None:
-            for term, blob in zip(terms, blobs, strict=True):
-                masked.add_vector(
-                    MaskedBlob(blob, shape).read_vector(),
-                    term.multiplier,
-                    has_buffers=term.contribution_id in buffer_ids,
+        async def add_children(children: Sequence[SumNode]) -> None:
+            for child in children:
+                await self.run_pass(
+                    1, self._add_sum, total, child, _check_result(await requests.popleft()).data
                 )
 
-        def remove_masks(mask_sum: RingVector) -> bytes:
-            masked.add_vector(mask_sum, -1)
-            return decode_sum(masked, sum(term.multiplier for term in node.terms), batch.unit).encode_sum()
-
-        mask_sum = asyncio.ensure_future(self._mask_sums.obtain_mask_sum(node))
         try:
-            await self._add_terms(node.terms, add_masked_terms, priority)
-            return await self.run_pass(1, remove_masks, await mask_sum)
+            await add_children(batches[added_count:])
+            if node.batch:
+                await self.run_pass(1, self._add_sum, total, node, await self._open_batch(node, node.batch))
+            else:
+                await self._add_terms(node.terms, partial(self._add_contribution, total))
+            await add_children(node.children[len(batches) :])
+            return total
         finally:
-            discard_futures([mask_sum])
-
-    async def _add_terms(
-        self,
-        terms: Sequence[Term],
-        add_chunk: Callable[[Sequence[Term], Sequence[memoryview]], None],
-        priority: int,
-    ) -> None:
-        chunks = _split_chunks(terms)
-        unread = chain.from_iterable(chunks)
-        reads: deque[asyncio.Future[memoryview]] = deque()
-        try:
-            for chunk, next_chunk in pairwise([*chunks, ()]):
-                reads.extend(
-                    asyncio.ensure_future(self._fetch_term(term, priority))
-                    for term in islice(unread, len(chunk) + len(next_chunk) - len(reads))
-                )
-                blobs = [await reads.popleft() for _ in chunk]
-                await self.run_pass(len(blobs), add_chunk, chunk, blobs)
-        finally:
-            discard_futures(reads)
+            discard_futures(requests)
 
     async def run_pass(self, pass_count: int, function: Callable[..., T], *arguments: object) -> T:
         try:
@@ -183,90 +125,145 @@ class Reducer:
         except ValueError as error:
             raise RefusalError("bad_partial_sum", str(error)) from error
 
-    async def _fetch_term(self, term: Term, priority: int) -> memoryview:
+    async def fetch_term(self, term: Term) -> memoryview:
         try:
             return await self._exchange.fetch_blob(
                 term.digest,
                 term.size,
                 Sources(holders=term.holders),
-                priority,
+                Priority.MERGE,
                 access_key=term.access_key,
             )
         except RefusalError as error:
             raise RefusalError(UNAVAILABLE_CODE, term.contribution_id) from error
 
-    async def _obtain_partial_sum(self, node: SumNode, priority: int) -> _EncodedSum:
-        is_own = any(peer.name == self._exchange.endpoint.identity.name for peer in node.reducers)
-        result = None if is_own else await self._request_from_reducers(node, priority)
-        return result or await self._encode_node(node, priority)
+    def _add_early_batches(self, early: _EarlySum) -> None:
+        """One pass over an opened sum takes under a millisecond, so this runs on the event loop."""
+        for key, (node, request) in list(early.requests.items()):
+            if (
+                not request.done()
+                or request.cancelled()
+                or not isinstance(result := request.result(), Transfer)
+            ):
+                return
+            try:
+                self._add_sum(early.total, node, result.data)
+            except ValueError:
+                return
+            early.added_keys.append(key)
+            del early.requests[key]
 
-    async def _request_from_reducers(self, node: SumNode, priority: int) -> _EncodedSum | None:
-        sum_size = self._mask_sums.get_shape(node).size if node.batch else self._codec.typical_sum_size
-        is_redundant = sum_size <= MAX_SMALL_SUM_BYTES
-        for peers in [node.reducers] if is_redundant else zip(node.reducers):
-            requests = [
-                self._tasks.start_task(self._request_partial_sum(peer, node, priority)) for peer in peers
-            ]
-            if result := await wait_for_first_result(requests):
-                discard_futures(requests)
-                return result
-        return None
+    def _add_contribution(self, total: UpdateSum, term: Term, blob: Buffer) -> None:
+        self._codec.add_contributions(total, [(blob, term.coefficient)], term.omits_buffers)
 
-    async def _request_partial_sum(self, peer: Peer, node: SumNode, priority: int) -> _EncodedSum | None:
+    @use_default_float_environment()
+    def _add_sum(self, total: UpdateSum, node: SumNode, blob: Buffer) -> None:
+        if not node.batch:
+            self._codec.add_sum(total, blob)
+            return
+        opened = read_opened_sum(blob, self._mask_sums.get_shape(node))
+        total.add_coordinates(node.batch.generation, opened.values, opened.unit)
+        # The sum has only the buffers of the newest base, which later merges may have made stale too.
+        if not max(node.terms, key=lambda term: term.base_version).omits_buffers:
+            total.exact += opened.buffers.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
+
+    async def _open_batch(self, node: SumNode, batch: Batch) -> bytes:
+        """Return the sum as its integers, which take half the bytes of a partial sum."""
+        shape = self._mask_sums.get_shape(node)
+        masked, buffer_ids = RingVector.create_zeros(shape), select_buffer_terms(node)
+
+        def add_masked_term(term: Term, blob: Buffer) -> None:
+            vector = MaskedBlob(blob, shape).read_vector()
+            masked.add_vector(vector, term.multiplier, has_buffers=term.contribution_id in buffer_ids)
+
+        def remove_masks(mask_sum: RingVector) -> bytes:
+            masked.add_vector(mask_sum, -1)
+            return decode_sum(masked, sum(term.multiplier for term in node.terms), batch.unit).encode_sum()
+
+        mask_sum = asyncio.ensure_future(self._mask_sums.obtain_mask_sum(node))
         try:
-            connection = await self._exchange.endpoint.connect_peer(peer)
-            reply = await connection.call_peer(Reduce(node, priority), PartialSum)
-            check_coverage(node, reply.contribution_ids)
-            transfer = await receive_sum(self._exchange, connection, reply, priority)
-        except (ConnectionError, RefusalError) as error:
-            logger.info("a reducer failed: %s", error)
-            return None
-        return _EncodedSum(transfer, reply.contribution_ids)
-
-    async def _encode_node(self, node: SumNode, priority: int) -> _EncodedSum:
-        result = await asyncio.shield(self.start_sum(node, priority))
-        if isinstance(result, RefusalError):
-            raise RefusalError(result.code, str(result))
-        return result
-
-    async def _compute_and_retain(self, node: SumNode, key: bytes, priority: int) -> None:
-        future = self._results[key]
-        try:
-            future.set_result(await self._compute_encoded_sum(node, priority))
-            # The result stays cached for this long, so that the requests of the other roots do not recompute
-            # it.
-            await asyncio.sleep(STALL_S + POLL_S)
-        except RefusalError as error:
-            future.set_result(error)
+            await self._add_terms(node.terms, add_masked_term)
+            return await self.run_pass(1, remove_masks, await mask_sum)
         finally:
-            del self._results[key]
-            if not future.done():
-                future.set_result(RefusalError("internal_error", "the reduction failed"))
+            discard_futures([mask_sum])
 
-    async def _compute_encoded_sum(self, node: SumNode, priority: int) -> _EncodedSum:
-        def encode_sum(total: UpdateSum) -> Transfer:
-            blob = self._codec.encode_sum(total)
-            return create_transfer(blob, priority)
+    async def _add_terms(self, terms: Sequence[Term], add_term: Callable[[Term, Buffer], None]) -> None:
+        length = _CHUNK_BYTES // max((term.size + 1 for term in terms), default=1) + 1
+        reads: list[asyncio.Future[memoryview]] = []
+        try:
+            for start in range(0, len(terms), length):
+                unread = terms[start + len(reads) : start + 2 * length]
+                reads += (asyncio.ensure_future(self.fetch_term(term)) for term in unread)
+                blobs = [await read for read in reads[:length]]
+                del reads[:length]
+                await self.run_pass(len(blobs), list, map(add_term, terms[start : start + length], blobs))
+        finally:
+            discard_futures(reads)
 
-        if node.batch:
-            blob = await self._open_batch(node, node.batch, priority)
-            transfer = await self.run_pass(1, create_transfer, blob, priority)
-            return _EncodedSum(transfer, [term.contribution_id for term in node.terms])
-        async with self._leaf_slots if self._is_local_leaf(node) else contextlib.nullcontext():
-            total, contribution_ids = await self.sum_node(node, priority)
-            return _EncodedSum(await self.run_pass(1, encode_sum, total), contribution_ids)
+    async def _obtain_child(
+        self,
+        child: SumNode,
+        early_node: SumNode | None = None,
+        request: asyncio.Task[Transfer | RefusalError] | None = None,
+    ) -> Transfer | RefusalError:
+        # A running request may be waiting for a holder that the plan no longer lists.
+        is_usable = request and (request.done() or _list_keepers(early_node) <= _list_keepers(child))
+        if request and is_usable and isinstance(result := await asyncio.shield(request), Transfer):
+            return result
+        return await self._obtain_sum(child)
 
-    def _is_local_leaf(self, node: SumNode) -> bool:
-        """Whether this node holds all inputs of `node`, so that a paused peer cannot block its slot."""
-        name = self._exchange.endpoint.identity.name
-        return not node.children and all(
-            any(peer.name == name for peer in term.holders) for term in node.list_terms()
+    async def _obtain_sum(self, node: SumNode) -> Transfer | RefusalError:
+        """Ask the node's reducers, and compute it here if this is one of them or none answers."""
+        sum_size = self._mask_sums.get_shape(node).size if node.batch else self._codec.typical_sum_size
+        reducers = () if any(peer.name == self._name for peer in node.reducers) else node.reducers
+        for peers in [reducers] if sum_size <= _MAX_REDUNDANT_SUM_BYTES else zip(reducers):
+            request = Reduce(node, len(peers) > 1)
+            calls = [self._tasks.start_task(request_sum(self._exchange, peer, request)) for peer in peers]
+            if result := await wait_for_first_result(calls):
+                discard_futures(calls)
+                return result
+        return await asyncio.shield(self._start_computation(node))
+
+    def _start_computation(self, node: SumNode) -> asyncio.Task[Transfer | RefusalError]:
+        """Compute once for all concurrent requests, and keep a sum for those of the other roots."""
+
+        def expire_result(task: asyncio.Task[Transfer | RefusalError]) -> None:
+            if not (task.cancelled() or task.exception()) and isinstance(task.result(), Transfer):
+                task.get_loop().call_later(STALL_S + POLL_S, self._results.pop, key)
+            else:
+                del self._results[key]
+
+        if (key := compute_plan_hash(node)) not in self._results:
+            self._results[key] = self._tasks.start_task(self._compute_sum(node))
+            self._results[key].add_done_callback(expire_result)
+        return self._results[key]
+
+    async def _compute_sum(self, node: SumNode) -> Transfer | RefusalError:
+        # A node that waits for a peer, which may be paused, must not occupy a slot.
+        is_local = not node.children and all(
+            any(peer.name == self._name for peer in term.holders) for term in node.terms
         )
+        try:
+            if node.batch:
+                blob: Buffer = await self._open_batch(node, node.batch)
+            else:
+                async with self._leaf_slots if is_local else contextlib.nullcontext():
+                    blob = await self.run_pass(1, self._codec.encode_sum, await self.sum_node(node))
+            return await self.worker.run_sized(len(blob) // 4, create_transfer, blob, Priority.MERGE)
+        except RefusalError as error:
+            return error
 
 
-def _split_chunks(terms: Sequence[Term]) -> list[list[Term]]:
-    """The sum's bits depend on these boundaries, so they depend on nothing but the plan."""
-    chunks: dict[tuple[int, bool], list[Term]] = defaultdict(list)
-    for term, offset in zip(terms, accumulate((term.size for term in terms), initial=0), strict=False):
-        chunks[offset // _CHUNK_BYTES, term.omits_buffers].append(term)
-    return list(chunks.values())
+def _check_result(result: Transfer | RefusalError) -> Transfer:
+    if isinstance(result, RefusalError):
+        raise RefusalError(result.code, str(result))
+    return result
+
+
+def _get_batch_key(node: SumNode) -> _BatchKey:
+    terms = ((term.digest, term.multiplier, term.omits_buffers) for term in node.terms)
+    return node.batch and node.batch.unit, *terms
+
+
+def _list_keepers(node: SumNode | None) -> set[str]:
+    return set(node.batch.keys if node and node.batch else ())

@@ -115,6 +115,12 @@ class UpdateCodec:
         """What a root stores for one merge: the weights, the step and its rounding error."""
         return self.layout.file_size + self.typical_size + self.typical_sum_size
 
+    def estimate_step_size(self, expert: int) -> int:
+        """A version of the shared parts is downloaded whole."""
+        if expert < 0:
+            return 4 * sum(map(math.prod, self._spec.shared_shapes.values()))
+        return 2 * self.get_layout(expert).length if self.has_coordinates else self.typical_size
+
     def get_layout(self, expert: int) -> CoordinateLayout:
         if expert not in self._layouts:
             if not 0 <= expert < self._spec.expert_count:
@@ -247,33 +253,27 @@ class UpdateCodec:
         return UpdateSum(dense, is_block_used, self._create_exact_vector())
 
     @use_default_float_environment()
-    def add_contributions(self, total: UpdateSum, terms: Sequence[tuple[Buffer, float]]) -> None:
-        """Add coefficient x contribution for each term. The bits depend only on the order of the terms."""
+    def add_contributions(
+        self, total: UpdateSum, terms: Sequence[tuple[Buffer, float]], omits_buffers: bool = False
+    ) -> None:
+        """Add coefficient x contribution for each term. The bits depend only on the order of the terms.
+
+        With `omits_buffers`, the tensors in `buffer_names` stay unchanged.
+        """
+        views = [total.exact, *(total.dense[self.layout.slices[name]] for name in self.buffer_names)]
+        kept = [(view, view.copy()) for view in views if omits_buffers]
         for blob, coefficient in terms:
             if contribution := self.read_contribution(blob):
                 # The ledger records a coefficient as float32.
-                factor = float(np.float32(coefficient)) * contribution.unit
-                total.add_coordinates(contribution.generation, contribution.values, factor)
-                self.add_buffers(total, contribution.buffers, coefficient)
+                factor = np.float32(coefficient)
+                total.add_coordinates(
+                    contribution.generation, contribution.values, float(factor) * contribution.unit
+                )
+                total.exact += contribution.buffers * factor
             else:
                 self._add_dense(self._encoding, blob, total, coefficient)
-
-    def add_without_buffers(self, total: UpdateSum, terms: Sequence[tuple[Buffer, float]]) -> None:
-        """Like `add_contributions`, but leave the tensors in `buffer_names` unchanged."""
-        views = [total.exact, *(total.dense[self.layout.slices[name]] for name in self.buffer_names)]
-        previous = [view.copy() for view in views]
-        self.add_contributions(total, terms)
-        for view, values in zip(views, previous, strict=True):
+        for view, values in kept:
             view[...] = values
-
-    @use_default_float_environment()
-    def add_integers(self, total: UpdateSum, generation: int, values: NDArray[Any], unit: float) -> None:
-        """Add the coordinates `unit * values`, such as an opened sum of masked contributions."""
-        total.add_coordinates(generation, values, unit)
-
-    @use_default_float_environment()
-    def add_buffers(self, total: UpdateSum, buffers: Vector, coefficient: float) -> None:
-        total.exact += buffers * np.float32(coefficient)
 
     @use_default_float_environment()
     def add_exact_values(self, total: UpdateSum, values: Vector) -> None:

@@ -58,10 +58,13 @@ _MAX_LIFETIME_DAYS = 3650
 _NAME_PATTERN = re.compile(r"[\w.-]+")
 _ANY_HOSTS = ("0.0.0.0", "::")
 
-PortOption = Annotated[int, typer.Option(min=1, max=65535)]
+ApiPortOption = Annotated[int, typer.Option(min=1, max=65535, help="The port of the HTTP API on loopback.")]
 DirectoryOption = Annotated[Path, typer.Option(help="Where the keys and the configuration are written.")]
 RateOption = Annotated[float, typer.Option(callback=options.require_positive, help="This site's link rate.")]
-DaysOption = Annotated[float, typer.Option(callback=options.require_positive, max=_MAX_LIFETIME_DAYS)]
+DaysOption = Annotated[
+    float,
+    typer.Option(callback=options.require_positive, max=_MAX_LIFETIME_DAYS, help="Days until each expires."),
+]
 
 
 def _is_ipv6_address(host: str) -> bool:
@@ -132,9 +135,11 @@ def create_network(
             show_default="0.0.0.0, or :: if a host is an IPv6 address",
         ),
     ] = None,
-    port: PortOption = 7400,
-    enrolment_port: PortOption = 7401,
-    api_port: PortOption = 7410,
+    port: Annotated[int, typer.Option(min=1, max=65535, help="The port that enrolled nodes dial.")] = 7400,
+    enrolment_port: Annotated[
+        int, typer.Option(min=1, max=65535, help="For `join`. It may equal --port.")
+    ] = 7401,
+    api_port: ApiPortOption = 7410,
     certificate_days: DaysOption = 90,
     server_mbps: options.ServerRateOption = 2000,
     round_interval: options.RoundIntervalOption = 3600,
@@ -398,7 +403,7 @@ def join_as_clinic(
     role: Annotated[
         str, typer.Option(metavar="clinic|storage", help="A storage peer needs no notes and no model code.")
     ] = "clinic",
-    api_port: PortOption = 7411,
+    api_port: ApiPortOption = 7411,
     model: Annotated[str | None, typer.Option(help="The local factory of a custom model.")] = None,
     encoder: options.EncoderOption = None,
     labels: Annotated[str | None, typer.Option(help="Refuse a network with other labels.")] = None,

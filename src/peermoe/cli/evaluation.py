@@ -94,8 +94,13 @@ def evaluate_model(
     ] = None,
     source: ModelSource,
     text_column: TextColumnOption = None,
-    label_column: Annotated[str | None, typer.Option(show_default="the clinic's, or label")] = None,
-    file_encoding: Annotated[str | None, typer.Option(show_default="the clinic's, or utf-8")] = None,
+    label_column: Annotated[
+        str | None,
+        typer.Option(help="The column that holds the label.", show_default="the clinic's, or label"),
+    ] = None,
+    file_encoding: Annotated[
+        str | None, typer.Option(help="The file's character encoding.", show_default="the clinic's, or utf-8")
+    ] = None,
     urgent_labels: Annotated[
         str | None, typer.Option(help="Comma-separated, for under-triage.", show_default="1,2 of acuity")
     ] = None,

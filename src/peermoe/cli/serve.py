@@ -27,7 +27,9 @@ def serve_model(
     ] = None,
     port: Annotated[
         int | None,
-        typer.Option("--port", "--api-port", min=1, max=65535, show_default=str(_DEFAULT_API.port)),
+        typer.Option(
+            "--port", "--api-port", min=1, max=65535, help="On loopback.", show_default=str(_DEFAULT_API.port)
+        ),
     ] = None,
     token_file: Annotated[
         Path | None,

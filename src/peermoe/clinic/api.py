@@ -79,17 +79,10 @@ class ClinicApi:
         self._node = node
         self._loop = asyncio.get_running_loop()
         self._has_new_model = False
-        spec = node.context.genesis.model
-        self._predictor = Predictor(spec.labels, node.context.environment)
+        self._predictor, stale = Predictor(node.context.environment), StaleBundles(node)
         prediction = PredictionApi(
-            spec,
-            self._predictor,
-            self._select_latest,
-            self._select_approved,
-            node.config.notes,
-            StaleBundles(node).select_bundle,
+            self._get_spec, self._predictor, self._select_bundle, node.config.notes, stale.select_bundle
         )
-        prediction.get_spec = self._get_spec
         node.on_model_change.append(self._handle_model_change)
         revocations = TokenRevocations(node)
         self.server = ApiServer(node.config, node.endpoint, self._get_metrics, revocations.store)
@@ -124,10 +117,14 @@ class ClinicApi:
 
     def _get_spec(self, channel: Channel | None) -> ModelSpec:
         approved = self._node.approved.served
-        return (channel != "latest" and approved and approved.spec) or self._context.genesis.model
+        return approved.spec if approved and channel != "latest" else self._context.genesis.model
 
-    async def _select_latest(self, min_versions: Mapping[int, int]) -> Bundle:
-        """A request waits for a new model, as it does for a rollback."""
+    async def _select_bundle(self, channel: Channel | None, min_versions: Mapping[int, int]) -> Bundle:
+        if self._process:
+            self._process.request_start()
+        if approved := await self._node.approved.select_bundle(channel):
+            return approved
+        # A request waits for a new model, as it does for a rollback.
         if self._has_new_model and not (latest := self._node.latest).is_caught_up:
             changed = self._node.model.changed
             await run_on_loop(
@@ -139,10 +136,9 @@ class ClinicApi:
         if not self._node.approved.check_ready():
             self._node.latest.get_bundle()
 
-    async def _select_approved(self, channel: Channel | None) -> Bundle | None:
-        if self._process:
-            self._process.request_start()
-        return await self._node.approved.select_bundle(channel)
+    def _check_revocation(self) -> None:
+        if self._context.link.is_revoked and self._context.link.joined_sequence is None:
+            raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
 
     async def _get_metrics(self) -> dict[str, float]:
         note_count, self.server.child_api_bytes = self._process.read_counts() if self._process else (0, 0)
@@ -174,9 +170,8 @@ class ClinicApi:
 
     @Operation("The clinic's state", (Scope.MONITOR,), is_polled=True)
     async def _get_status(self, _: web.Request) -> web.Response:
+        self._check_revocation()
         link = self._context.link
-        if link.is_revoked and link.joined_sequence is None:
-            raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
         mismatch = ". ".join(link.dialer.version_mismatches.values())
         try:
             self._node.model.check_joined()

@@ -341,13 +341,12 @@ class ApprovedChannel:
             )
             await self._run_function(self._store.write_manifest, manifest, adoption.promotion.release)
             await self._store_adoption(adoption)
-            await self._bounds.record_approval(adoption.promotion.version).wait()
+            self._bounds.record_approval(adoption.promotion.version)
+            await self._bounds.wait_for_write()
             with self.guard_switch(adoption.promotion, manifest):
                 self.served, self.served_manifest = bundle._replace(promotion=adoption.promotion), manifest
-            self._training.scorer.approved, self._is_damaged = (
-                self._loader.filter_comparable(self.served),
-                False,
-            )
+            self._training.scorer.approved = self._loader.filter_comparable(self.served)
+            self._is_damaged = False
             logger.info("the channel `approved` serves %s", adoption.promotion)
             self._report_version()
             self._changed.notify_waiters()

@@ -1,5 +1,7 @@
 """What the parts of a clinic share."""
 
+import contextlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from peermoe.blobs.exchange import BlobExchange
@@ -8,6 +10,7 @@ from peermoe.blobs.store import BlobStore
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.environment import Environment
+from peermoe.errors import RefusalError
 from peermoe.ledger.records import NetworkCreated
 from peermoe.masking.primitives import KeyPair
 from peermoe.model.layout import ModelLayout
@@ -30,3 +33,12 @@ class ClinicContext:
     environment: Environment
     # New in each process. Other clinics encrypt their masks' seeds to it.
     key_pair: KeyPair
+
+
+@contextlib.contextmanager
+def report_refusal(link: CoordinatorLink) -> Iterator[None]:
+    """Suppress a RefusalError, and report it as a problem."""
+    try:
+        yield
+    except RefusalError as error:
+        link.report_problem(error.code, str(error))

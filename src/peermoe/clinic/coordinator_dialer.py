@@ -1,4 +1,7 @@
-"""Keeps connections to the coordinators, for a clinic's session and for a witness."""
+"""Keeps connections to the coordinators, for a clinic's session and for a witness.
+
+The clinic stays connected to the standbys too, so a takeover moves the session without a handshake.
+"""
 
 import asyncio
 import itertools
@@ -7,11 +10,14 @@ import math
 import random
 import re
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
 from peermoe.config import Credentials
 from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.losses import Evidence
+from peermoe.protocol import link
 from peermoe.runtime.tasks import Signal
 from peermoe.transport import tls
 from peermoe.transport.allowance import CLIENT_HELLO_BYTES, DIAL_BYTES
@@ -70,10 +76,15 @@ class CoordinatorDialer:
             f"not connected yet; the byte allowance delays a new process by up to {wait_s:.0f} s"
         )
         self.is_revoked = False
-        self.session_address: str | None = None
+        # The clinic's own connections, as opposed to its witness's. That of the highest epoch is active.
+        self.clinic_addresses: dict[Connection, str] = {}
+        self.on_active_change: Callable[[Connection | None], None] | None = None
+        self.disconnected_at = math.inf
+        self._epochs: dict[Connection, int] = {}
+        self._active: Connection | None = None
         # How many more epochs the ledger would give a grant.
-        self.epoch_grant_count = self.limiter.allowance.shares.epoch_grant_count
-        self.standby_addresses: set[str] = set()
+        self._grant_count = self.limiter.allowance.shares.epoch_grant_count
+        self._standby_addresses: set[str] = set()
         # address -> the refusal, until a coordinator there has this node's protocol version
         self.version_mismatches: dict[str, str] = {}
         # Connections that fell silent although the coordinator accepted a new one at once.
@@ -92,9 +103,28 @@ class CoordinatorDialer:
         delay_s = min(_OUTAGE_SHARE * outage_s, self.limiter.idle_probe_s)
         return min(outage_s, OPERATION_TIMEOUT_S) + 1.5 * delay_s
 
-    def start_outage(self) -> None:
-        """The active coordinator is gone, so every address is worth frequent attempts again."""
-        self._outage_started_at = self._loop.time()
+    def follow_active(
+        self,
+        addresses: Sequence[str],
+        create_evidence: Callable[[], Evidence],
+        on_change: Callable[[Connection | None], None],
+    ) -> None:
+        """The first call starts the clinic's connections, which outlive a replacement of the model."""
+        for address in dict.fromkeys(() if self.on_active_change else addresses):
+            serve = partial(self._serve_clinic, address, create_evidence)
+            self._endpoint.tasks.start_service(self.maintain_connection(address, serve))
+        self.on_active_change = on_change
+        if self._active and not self._active.closed.done():
+            on_change(self._active)
+
+    def handle_role(self, connection: Connection, message: link.Active | link.Standby) -> None:
+        if connection not in self.clinic_addresses:
+            return
+        if isinstance(message, link.Active):
+            self._epochs[connection], self._grant_count = message.epoch, message.grant_count
+            self._choose_active()
+        else:
+            self._standby_addresses.add(self.clinic_addresses[connection])
         self.changed.notify_waiters()
 
     async def maintain_connection(
@@ -112,7 +142,7 @@ class CoordinatorDialer:
             wait_s = await self._wait_for_tokens(address, rank, is_first=not attempt_index)
             dialled_at, connected = self._loop.time(), asyncio.Event()
             identity = self._endpoint.identity
-            min_uptime_s = loop.get_min_uptime_s(self.epoch_grant_count)
+            min_uptime_s = loop.get_min_uptime_s(self._grant_count)
             result = await self._dial_coordinator(
                 address, credentials, connected.set, rank, min_uptime_s, wait_s
             )
@@ -129,13 +159,13 @@ class CoordinatorDialer:
                 self.idle_drop_count += has_expired and min_delay_s == _MIN_REDIAL_S
                 connected_at, was_spare = self._loop.time(), self._is_spare(address)
                 self._reachable_addresses.add(address)
-                if not (self.session_address or credentials):
+                if not (self._active or credentials):
                     # A coordinator may take a grant, and crash before it says so.
-                    self.epoch_grant_count = max(self.epoch_grant_count - 1, 0)
+                    self._grant_count = max(self._grant_count - 1, 0)
                 self._connection_counts[address] += 1
                 await serve(result)
                 self._connection_counts[address] -= 1
-                self.standby_addresses.discard(address)
+                self._standby_addresses.discard(address)
                 if not was_spare:
                     loop.add_connection(min_uptime_s, self._loop.time() - connected_at)
                 error, has_expired, closed_at = (
@@ -187,12 +217,36 @@ class CoordinatorDialer:
             connection.watch_liveness(min(idle_s, get_max_interval()), close_after_s, on_change)
             await self.changed.wait_for_change()
 
+    async def _serve_clinic(
+        self, address: str, create_evidence: Callable[[], Evidence], connection: Connection
+    ) -> None:
+        self.clinic_addresses[connection] = address
+        connection.send_notification(link.Connected(create_evidence()))
+        await self.wait_for_disconnect(
+            connection, SILENCE_TIMEOUT_S, is_active=lambda: connection is self._active
+        )
+        del self.clinic_addresses[connection]
+        self._epochs.pop(connection, None)
+        if connection is self._active:
+            # Every address is worth frequent attempts again.
+            self.disconnected_at = self._outage_started_at = self._loop.time()
+            self._choose_active()
+            self.changed.notify_waiters()
+
+    def _choose_active(self) -> None:
+        previous, self._active = self._active, max(self._epochs, key=self._epochs.__getitem__, default=None)
+        if self._active is not previous and self.on_active_change:
+            if previous:
+                self._epochs.pop(previous, None)
+                previous.abort()
+            self.on_active_change(self._active)
+
     def _is_spare(self, address: str) -> bool:
         """Whether another coordinator is active, or is reachable and precedes this one as a candidate."""
-        if self.session_address:
-            return address != self.session_address
+        if self._active:
+            return address != self.clinic_addresses[self._active]
         earlier = itertools.takewhile(address.__ne__, self._address_indices)
-        return not self._reachable_addresses.difference(self.standby_addresses).isdisjoint(earlier)
+        return not self._reachable_addresses.difference(self._standby_addresses).isdisjoint(earlier)
 
     async def _wait_for_tokens(self, address: str, rank: int, is_first: bool) -> int:
         """A standby's connections get only what a session or a takeover leaves.
@@ -206,9 +260,7 @@ class CoordinatorDialer:
                 return self.limiter.compute_dial_wait_s()
         while True:
             if self.limiter.is_refill_slow:
-                await self.changed.wait_until(
-                    lambda: self.session_address or not self._is_spare(address), STALL_S
-                )
+                await self.changed.wait_until(lambda: self._active or not self._is_spare(address), STALL_S)
             while self._is_spare(address) and self.limiter.is_low:
                 await self.changed.wait_for_change(_MIN_REDIAL_S)
             await self.limiter.wait_for_tokens(DIAL_BYTES, rank)

@@ -1,18 +1,14 @@
-"""The clinic's session with the active coordinator.
-
-The clinic stays connected to the standbys too, so a takeover moves the session without a handshake.
-"""
+"""The clinic's session with the active coordinator."""
 
 import asyncio
 import logging
 import math
 from collections.abc import Callable, Hashable, Sequence
-from functools import partial
 from typing import TypeVar
 
 import msgspec
 
-from peermoe.clinic.coordinator_dialer import SILENCE_TIMEOUT_S, CoordinatorDialer
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.report_delay import ReportDelay
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
@@ -20,6 +16,7 @@ from peermoe.http_api.tokens import TokenSet
 from peermoe.ledger.losses import Evidence
 from peermoe.protocol import link
 from peermoe.protocol.control import (
+    AdoptModel,
     ClinicMessage,
     CoordinatorMessage,
     Declaration,
@@ -70,8 +67,8 @@ class CoordinatorLink:
         self._loop = asyncio.get_running_loop()
         self._create_hello: Callable[[], Hello]
         self._hello_digests: list[str] = []
-        self._connected_addresses: dict[Connection, str] = {}
-        self._active_epochs: dict[Connection, int] = {}
+        # Whether the coordinator has answered the Hello with its model, and so awaits another.
+        self._is_hello_declined = False
         # Messages that no round awaits, until the limiter has spare tokens. A newer one replaces its key's.
         self._optional_messages: dict[Hashable, ClinicMessage] = {}
         # Those sent since their client's last request. Their repeats leave the bucket's reserve to new ones.
@@ -82,7 +79,7 @@ class CoordinatorLink:
         self._lowest_level = -math.inf
         self._queue: list[ClinicMessage] = []
         self._flush_due_at, self._flushed_at = math.inf, -math.inf
-        self._started_at, self._disconnected_at = self._loop.time(), math.inf
+        self._started_at = self._loop.time()
 
     @property
     def is_revoked(self) -> bool:
@@ -95,50 +92,47 @@ class CoordinatorLink:
     async def maintain_session(
         self, create_hello: Callable[[], Hello], create_evidence: Callable[[], Evidence] = Evidence
     ) -> None:
-        self._create_hello, self._create_evidence = create_hello, create_evidence
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._retry_optional_messages())
-            for address in dict.fromkeys(self._addresses):
-                tasks.create_task(
-                    self.dialer.maintain_connection(address, partial(self._serve_connection, address))
-                )
+        self._create_hello = create_hello
+        self.dialer.follow_active(self._addresses, create_evidence, self._start_session)
+        while await self.changed.wait_until(lambda: self._optional_messages):
+            # A backlog's declarations share a frame and a commit.
+            await asyncio.sleep(STALL_S / 2 if len(self._optional_messages) > 1 else 2 * TICK_S)
+            self._send_optional_messages()
 
-    def close_connections(self) -> None:
-        """Call before `maintain_session` is cancelled. Later messages are dropped."""
-        self._active_epochs.clear()
-        self._choose_session()
-        for connection in list(self._connected_addresses):
-            connection.abort()
-        self.dialer.start_outage()
+    def end_session(self) -> None:
+        """Leave the connections to the next link, which has the network's new model."""
+        self.dialer.on_active_change = lambda _: None
+        if self.connection and not self._is_hello_declined:
+            self.connection.abort()
+        self._start_session(None)
 
     def receive_frame(self, connection: Connection, body: bytes) -> list[CoordinatorMessage]:
         """Handle a coordinator's notification, and return its messages if it belongs to the session."""
-        message = _LINK_DECODER.decode(body) if link.is_link_message(body) else None
-        if message is None or isinstance(message, link.CompressedFrame):
-            if connection is not self.connection:
-                return []
-            frame = link.decompress_frame(message.frame, _MAX_FRAME_BYTES) if message else body
-            messages = _MESSAGES_DECODER.decode(frame)
-            for item in messages:
-                if type(item) is RoundOpen:
-                    if item.deadline_s > self.dialer.limiter.period_s:
-                        self.dialer.limiter.set_period(item.deadline_s)
-                    # The last round's grant has refilled the bucket, and this round's uploads will empty it.
-                    self._send_optional_messages()
-            return messages
-        if isinstance(message, link.Active) and connection in self._connected_addresses:
-            self._active_epochs[connection] = message.epoch
-            self.dialer.epoch_grant_count = message.grant_count
-            self._choose_session()
-        elif isinstance(message, link.Standby) and connection in self._connected_addresses:
-            self.dialer.standby_addresses.add(self._connected_addresses[connection])
-            self.changed.notify_waiters()
-        elif isinstance(message, link.RequestDigests) and connection is self.connection:
-            digests = [self._hello_digests[index] for index in message.indices]
-            connection.send_notification(link.Digests(link.compress_frame(digests)))
-        elif isinstance(message, link.ApiTokens) and connection is self.connection:
-            self.add_api_tokens(message.token_set)
+        match message := _LINK_DECODER.decode(body) if link.is_link_message(body) else None:
+            case link.Active() | link.Standby():
+                self.dialer.handle_role(connection, message)
+            case _ if connection is not self.connection:
+                pass
+            case link.RequestDigests(indices):
+                digests = [self._hello_digests[index] for index in indices]
+                connection.send_notification(link.Digests(link.compress_frame(digests)))
+            case link.ApiTokens(token_set):
+                self.add_api_tokens(token_set)
+            case link.CompressedFrame(frame):
+                return self._decode_messages(link.decompress_frame(frame, _MAX_FRAME_BYTES))
+            case None:
+                return self._decode_messages(body)
         return []
+
+    def _decode_messages(self, frame: bytes) -> list[CoordinatorMessage]:
+        for message in (messages := _MESSAGES_DECODER.decode(frame)):
+            self._is_hello_declined = type(message) is AdoptModel
+            if type(message) is RoundOpen:
+                if message.deadline_s > self.dialer.limiter.period_s:
+                    self.dialer.limiter.set_period(message.deadline_s)
+                # The last round's grant has refilled the bucket, and this round's uploads will empty it.
+                self._send_optional_messages()
+        return messages
 
     def add_api_tokens(self, token_set: TokenSet) -> None:
         known = self.api_tokens or TokenSet()
@@ -162,15 +156,15 @@ class CoordinatorLink:
 
     def estimate_redial_s(self) -> int:
         """Return the longest time between two attempts, after an outage as long as the last one."""
-        if self.joined_sequence is None and self._disconnected_at == math.inf:
+        if self.joined_sequence is None and self.dialer.disconnected_at == math.inf:
             # Clinics that have started with this one may need the tokens of two more handshakes.
             wait_s = 2 * HANDSHAKE_BYTES / self.dialer.limiter.refill_rate
             return int(min(wait_s, self._loop.time() - self._started_at))
-        outage_s = max(self._loop.time() - self._disconnected_at, 0)
+        outage_s = max(self._loop.time() - self.dialer.disconnected_at, 0)
         return int(self.dialer.compute_max_redial_s(outage_s))
 
     def describe_wait(self) -> str:
-        if self._connected_addresses:
+        if self.dialer.clinic_addresses:
             return self.session_refusal or "connected; the coordinator waits for its witnesses"
         return self.dialer.last_error
 
@@ -243,12 +237,6 @@ class CoordinatorLink:
             head_count > 0 and self.dialer.limiter.take_turn("heads", byte_count)
         )
 
-    async def _retry_optional_messages(self) -> None:
-        while await self.changed.wait_until(lambda: self._optional_messages):
-            # A backlog's declarations share a frame and a commit.
-            await asyncio.sleep(STALL_S / 2 if len(self._optional_messages) > 1 else 2 * TICK_S)
-            self._send_optional_messages()
-
     def _send_optional_messages(self) -> None:
         for key, message in list(self._optional_messages.items()):
             if self.connection and self._pay_for_message(self.connection, message):
@@ -263,7 +251,7 @@ class CoordinatorLink:
 
     async def call_coordinator(self, request: msgspec.Struct, response_type: type[T]) -> T:
         """Raises OSError or RefusalError."""
-        if self.connection and self.connection.is_throttled:
+        if self.connection and self.connection.has_waiting_frames:
             # Otherwise each caller that times out would leave its request in the queue.
             await self.dialer.limiter.wait_for_tokens(HANDSHAKE_BYTES)
         if self.connection is None:
@@ -278,37 +266,14 @@ class CoordinatorLink:
         if point in armed_points:
             self._loop.call_later(4 * _BATCH_DELAY_S, reach_crash_point, point)
 
-    async def _serve_connection(self, address: str, connection: Connection) -> None:
-        self._connected_addresses[connection] = address
-        connection.send_notification(link.Connected(self._create_evidence()))
-        await self.dialer.wait_for_disconnect(
-            connection, SILENCE_TIMEOUT_S, is_active=lambda: connection is self.connection
-        )
-        self._active_epochs.pop(connection, None)
-        if connection is self.connection:
-            self._disconnected_at = self._loop.time()
-            self.dialer.start_outage()
-            self._choose_session()
-        del self._connected_addresses[connection]
-
-    def _choose_session(self) -> None:
-        chosen = max(self._active_epochs, key=self._active_epochs.__getitem__, default=None)
-        if chosen is self.connection:
-            return
-        if previous := self.connection:
-            self._active_epochs.pop(previous, None)
-            previous.abort()
-        self.connection, self.is_welcomed, self._queue = chosen, False, []
-        self.dialer.session_address = self._connected_addresses[chosen] if chosen else None
-        self._optional_messages.clear()
-        self._declared.clear()
+    def _start_session(self, connection: Connection | None) -> None:
+        self.connection, self.is_welcomed, self._is_hello_declined = connection, False, False
+        self._queue, self._optional_messages, self._declared = [], {}, set()
         self.changed.notify_waiters()
-        if chosen:
-            self._filter, complete = self._filter and MessageFilter(), self._create_hello()
-            hello, self._hello_digests = abbreviate_hello(
-                withhold_fields(complete) if self._filter else complete
-            )
-            chosen.send_notification(link.OpenSession(link.compress_frame(hello)))
+        if connection:
+            self._filter, hello = self._filter and MessageFilter(), self._create_hello()
+            short, self._hello_digests = abbreviate_hello(withhold_fields(hello) if self._filter else hello)
+            connection.send_notification(link.OpenSession(link.compress_frame(short)))
 
     def _flush_messages(self) -> None:
         self._flush_due_at = math.inf

@@ -43,17 +43,15 @@ class HealthReporter:
         self._link = link
         # It stays at the clinic.
         self.sql_error = ""
-        self._health = Health(
-            _SOFTWARE_VERSION, witness, is_training=is_training, input_digests=input_digests
-        )
+        self.health = Health(_SOFTWARE_VERSION, witness, is_training=is_training, input_digests=input_digests)
 
     def send_health(self) -> None:
-        self._link.send_message(self._health)
+        self._link.send_message(self.health)
 
     def handle_exports(self, snapshot: ExportSnapshot, is_training: bool) -> None:
         self.sql_error = snapshot.sql_error
-        self._health = msgspec.structs.replace(
-            self._health,
+        self.health = msgspec.structs.replace(
+            self.health,
             note_count=len(snapshot.train.texts),
             exported_at=None if snapshot.modified_at is None else max(int(snapshot.modified_at), 0),
             export_problem=snapshot.problem if is_training else None,
@@ -62,21 +60,17 @@ class HealthReporter:
         )
         self.send_health()
 
-    @property
-    def health(self) -> Health:
-        return self._health
-
     def set_used_experts(self, experts: Collection[int], *, is_reported: bool) -> None:
         """For a coordinator that starts between rounds. `is_reported` if an `Intent` has them."""
         mask = sum(1 << expert for expert in experts)
         content = mask.to_bytes((mask.bit_length() + 7) // 8, "little")
-        is_first = self._health.used_experts is None
-        self._health = msgspec.structs.replace(self._health, used_experts=content)
+        is_first = self.health.used_experts is None
+        self.health = msgspec.structs.replace(self.health, used_experts=content)
         if is_first and not (is_reported and experts):
             self.send_health()
 
     def set_incompatible_columns(self, names: Sequence[str]) -> None:
         columns = tuple(names[:MAX_REPORTED_COLUMN_COUNT])
-        if columns != self._health.incompatible_columns:
-            self._health = msgspec.structs.replace(self._health, incompatible_columns=columns)
+        if columns != self.health.incompatible_columns:
+            self.health = msgspec.structs.replace(self.health, incompatible_columns=columns)
             self.send_health()

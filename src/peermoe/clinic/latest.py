@@ -10,10 +10,8 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Protocol
 
-import safetensors.numpy
-
-from peermoe.clinic.context import ClinicContext
-from peermoe.clinic.personal_parts import Fit
+from peermoe.clinic.context import ClinicContext, report_refusal
+from peermoe.clinic.personal_parts import Fit, PersonalParts
 from peermoe.clinic.training import Training
 from peermoe.durations import DEFERRAL_S, HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S, POLL_S
 from peermoe.errors import RefusalError
@@ -29,7 +27,7 @@ from peermoe.serving.bundle import Bundle, find_initial_experts
 from peermoe.serving.local_model import LocalModel
 from peermoe.serving.stored_bundle import BUNDLE_FILE_NAME, StoredBundle, read_stored_bundle
 from peermoe.serving.version_bounds import BoundsRecorder
-from peermoe.serving.versions import ServedVersion, StoredVersion
+from peermoe.serving.versions import ServedVersion, StoredVersion, Versions
 from peermoe.serving.weights import WeightStore
 from peermoe.storage.cache import CacheDirectory
 from peermoe.storage.cached_record import encode_record
@@ -43,8 +41,6 @@ _STORE_NICENESS = 10
 _QUIET_SHARE = 0.2
 # A small network's heads arrive one by one, and those within this time share a fit.
 _BATCH_DELAY_S = 0.1
-
-Versions = Mapping[int, ServedVersion]
 
 
 class BundleMirror(Protocol):
@@ -83,6 +79,8 @@ class LatestChannel:
         self._loop = asyncio.get_running_loop()
         self._changed = model.changed
         self._worker = context.environment.create_worker("bundle-store", 1, _STORE_NICENESS)
+        self._parts = PersonalParts(context, training)
+        # That of `bundle`, or before the first one that of the previous process.
         self._fit: Fit | None = None
         self._model_id = compute_model_id(context.genesis)
         self._stored = read_stored_bundle(directory, context.genesis.network, self._model_id)
@@ -96,10 +94,15 @@ class LatestChannel:
 
     async def restore_fit(self) -> None:
         """Call this before the notes are read."""
-        if (stored := self._stored) and stored.fitted_digests:
-            ingestion, personal = self._training.ingestion, safetensors.numpy.load(stored.personal)
-            ingestion.directory_inode, ingestion.link_inodes = stored.directory_inode, stored.link_inodes
-            await self._training.restore_fit(stored.fitted_digests, personal, stored.has_notes)
+        if self._stored and self._stored.fitted_digests:
+            with report_refusal(self._context.link):
+                self._fit = await self._parts.restore_fit(self._stored)
+
+    def expire_provisional_fit(self) -> None:
+        """Call this once the trainer's caches are filled, with which it fits exactly."""
+        if self._fit and self._fit.is_provisional:
+            self._fit = self._fit._replace(is_expired=True)
+            self._changed.notify_waiters()
 
     def handle_heads(self, heads: Iterable[Head]) -> None:
         model, rollback_count = self._model, self._model.get_rollback_count()
@@ -108,7 +111,6 @@ class LatestChannel:
         is_disk_withdrawn = self._stored is not None and model.is_rolled_back(self._stored.versions)
         if is_disk_withdrawn or rollback_count != model.get_rollback_count():
             self._stored = self._fit = None
-            self._training.withdraw_fit()
             self._switch_bundle(None, self.versions)
             self._context.tasks.start_task(
                 self._worker.run_function(self._directory.delete_file, BUNDLE_FILE_NAME)
@@ -140,21 +142,17 @@ class LatestChannel:
     async def wait_for_bundle(self, min_versions: Mapping[int, int], timeout_s: float) -> Bundle:
         """`timeout_s` limits the wait for the fit. Raises RefusalError."""
         await self._model.wait_until_readable(min_versions)
-        await self._wait_for_build(
-            lambda: self.bundle and _find_missing_expert(self.versions, min_versions) is None, timeout_s
-        )
+        await self._wait_for_build(lambda: self.bundle and self.bundle.has_versions(min_versions), timeout_s)
         bundle = self.get_bundle()
-        self._check_versions(min_versions)
+        for expert, min_version in min_versions.items():
+            self._check_version(expert, min_version)
         return bundle
 
     async def read_version(self, expert: int, min_version: int) -> ServedVersion:
         """Wait for the download of `min_version`, and for its fit. Raises RefusalError."""
-        min_versions = {expert: max(min_version, 0)}
-        await self._model.wait_for_versions(min_versions)
-        await self._wait_for_build(
-            lambda: _find_missing_expert(self.versions, min_versions) is None, OPERATION_TIMEOUT_S
-        )
-        self._check_versions(min_versions)
+        await self._model.wait_for_versions({expert: max(min_version, 0)})
+        await self._wait_for_build(lambda: self._has_version(expert, min_version), OPERATION_TIMEOUT_S)
+        self._check_version(expert, min_version)
         return self.versions[expert]
 
     async def refresh_bundle(self) -> Bundle | None:
@@ -173,9 +171,12 @@ class LatestChannel:
         finally:
             self._waiter_count -= 1
 
-    def _check_versions(self, min_versions: Mapping[int, int]) -> None:
-        if (expert := _find_missing_expert(self.versions, min_versions)) is not None:
-            subject = f"version {min_versions[expert]} of expert {format_expert(expert)}"
+    def _has_version(self, expert: int, min_version: int) -> bool:
+        return expert in self.versions and self.versions[expert].version >= min_version
+
+    def _check_version(self, expert: int, min_version: int) -> None:
+        if not self._has_version(expert, min_version):
+            subject = f"version {min_version} of expert {format_expert(expert)}"
             cause = f": {self._error}" if self._error else ""
             raise RefusalError("catching_up", f"the personal parts are not fitted to {subject} yet{cause}")
 
@@ -191,8 +192,9 @@ class LatestChannel:
     def _is_outdated(self) -> bool:
         if not _are_equal(self._list_next_versions(), self.versions):
             return True
-        fit = self._training.find_fit(self.versions)
-        return self._is_complete(self.versions) and (fit is None or fit is not self._fit)
+        return self._is_complete(self.versions) and not (
+            self.bundle and self._parts.find_fit(self._fit, self.versions)
+        )
 
     def _is_urgent(self) -> bool:
         """A fit that nobody waits for would be outdated by the next download, and would delay its fit."""
@@ -201,7 +203,7 @@ class LatestChannel:
     def _may_postpone(self) -> bool:
         """Whether the next bundle needs a fit, for which no request waits."""
         is_awaited = self._waiter_count or self.bundle is None
-        return not (is_awaited or self._training.find_fit(self._list_next_versions()))
+        return not (is_awaited or self._parts.find_fit(self._fit, self._list_next_versions()))
 
     async def _wait_for_further_versions(self) -> None:
         """A version that arrives just after the start of a slow fit would cost a whole further one."""
@@ -209,7 +211,7 @@ class LatestChannel:
         def is_interrupted() -> bool:
             return self._have_inputs_changed(*inputs) or self._waiter_count > 0
 
-        duration_s = self._training.fit_duration_s
+        duration_s = self._parts.fit_duration_s
         deadline = self._loop.time() + duration_s
         while duration_s > POLL_S and self._loop.time() < deadline and self._may_postpone():
             self._model.start_deferred_downloads()
@@ -256,32 +258,23 @@ class LatestChannel:
         return notes is not self._training.adopted or not _are_equal(self._list_next_versions(), versions)
 
     async def _build_bundle(self) -> None:
-        model, training = self._model, self._training
+        model = self._model
         report, rollback_count = model.report, model.get_rollback_count()
         is_complete = self._is_complete(versions := self._list_next_versions())
         if self.bundle is None:
             await self._bounds.record_versions(versions)
             self._switch_bundle(None, versions)
         if is_complete:
-            if FROZEN in versions:
-                versions = await self._context.worker.run_function(model.add_frozen_tensors, versions)
-            # After a restart, the stored fit answers while it is repeated on the current notes.
-            if (fit := training.find_fit(versions, checks_notes=self.bundle is not None)) is None:
-                versions, fit = await training.fit_versions(
-                    lambda: model.add_frozen_tensors(self._list_next_versions()),
-                    model.current_round,
-                    requires_notes=bool(self._fit and self._fit.has_notes),
-                )
-            initial_experts = find_initial_experts(versions, self._context.genesis.initial_digests)
-            spec = self._context.genesis.model
-            is_inline = spec.name == BUILTIN_MODEL and self._weights.has_small_experts
-            bundle = Bundle(versions, fit.predictor, fit.personal, initial_experts, None, spec, is_inline)
-            if fit is not self._fit or not _are_equal(versions, self.versions):
+            versions, fit = await self._fit_versions(versions)
+            if not (self.bundle and fit is self._fit and _are_equal(versions, self.versions)):
+                spec = self._context.genesis.model
+                initial_experts = find_initial_experts(versions, self._context.genesis.initial_digests)
+                is_inline = spec.name == BUILTIN_MODEL and self._weights.has_small_experts
+                bundle = Bundle(spec, versions, fit.predictor, fit.personal, initial_experts, None, is_inline)
                 await self._bounds.record_versions(versions)
                 if self.mirror:
                     await self.mirror.stage_bundle(bundle)
                 if rollback_count != model.get_rollback_count():
-                    training.withdraw_fit()
                     return
                 if self.bundle is None:
                     # After a rollback, `export --offline` waits for the restored weights.
@@ -289,6 +282,21 @@ class LatestChannel:
                 self._fit, self.is_caught_up = fit, True
                 self._switch_bundle(bundle, versions)
         self._send_report(report)
+
+    async def _fit_versions(self, versions: Versions) -> tuple[Versions, Fit]:
+        """A new fit takes the versions that are installed when it starts. Raises RefusalError."""
+        model = self._model
+        if FROZEN in versions:
+            versions = await self._context.worker.run_function(model.add_frozen_tensors, versions)
+        # After a restart, the stored fit answers while it is repeated on the current notes.
+        if fit := self._parts.find_fit(self._fit, versions, checks_notes=self.bundle is not None):
+            return versions, fit
+        had_notes = bool(self._fit and self._fit.has_notes)
+        return await self._parts.fit_versions(
+            lambda: model.add_frozen_tensors(self._list_next_versions()),
+            model.current_round if had_notes else None,
+            requires_notes=had_notes and self.bundle is not None,
+        )
 
     def _switch_bundle(self, bundle: Bundle | None, versions: Versions) -> None:
         with self.mirror.guard_switch(bundle) if self.mirror else contextlib.nullcontext():
@@ -308,15 +316,13 @@ class LatestChannel:
     # The stored bundle
 
     async def _save_bundles(self) -> None:
-        """Write one expert at a time while bundles change, and all periodically, after that and at exit."""
+        """Write once the bundle has stopped changing, periodically while it has not, and at exit."""
         try:
             for period in itertools.count(1):
                 bundle = self.bundle
                 await asyncio.sleep(DEFERRAL_S)
-                if period % _MAX_STORED_AGE and bundle is not self.bundle:
-                    for expert in list(self._weights.unsaved_experts)[:1]:
-                        await self._worker.run_function(self._weights.save_expert, expert)
-                elif self._weights.unsaved_experts or self.bundle is not self._saved_bundle:
+                is_due = bundle is self.bundle or period % _MAX_STORED_AGE == 0
+                if is_due and (self._weights.unsaved_experts or self.bundle is not self._saved_bundle):
                     await self._save_in_background()
         except asyncio.CancelledError:
             self._save_bundle(self.bundle, self._describe_bundle())
@@ -349,11 +355,6 @@ class LatestChannel:
             with contextlib.suppress(OSError, RefusalError), self._weights.save_versions(bundle.versions):
                 self._directory.write_file(BUNDLE_FILE_NAME, encode_record(stored))
                 self._saved_bundle = bundle
-
-
-def _find_missing_expert(versions: Versions, min_versions: Mapping[int, int]) -> int | None:
-    missing = (e for e, number in min_versions.items() if e not in versions or versions[e].version < number)
-    return next(missing, None)
 
 
 def _are_equal(first: Versions, second: Versions) -> bool:

@@ -1,7 +1,9 @@
 """Entry point of a clinic process."""
 
+import asyncio
 import contextlib
 import gc
+import os
 import sys
 from functools import partial
 from pathlib import Path
@@ -31,8 +33,10 @@ from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import RefusalError
 from peermoe.migrations.startup import migrate_clinic_state
 from peermoe.migrations.unowned_state import is_unowned_state
+from peermoe.runtime.loops import start_loop_thread
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.serving.prediction import NODE_NICENESS
 
 
 def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, is_foreign: bool) -> None:
@@ -49,6 +53,13 @@ def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, is_foreign: bool) -
             record_state_owner(directory, owner)
 
     context.tasks.start_task(record_owner())
+
+
+def _free_previous_model() -> None:
+    """Its parts form reference cycles, which hold their threads and weights, and which the start froze."""
+    gc.unfreeze()
+    gc.collect()
+    gc.freeze()
 
 
 def run_clinic(config_path: Path, api_port: int | None = None) -> None:
@@ -73,6 +84,9 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             sys.setswitchinterval(0.002)
             # Reference cycles can hold only small blobs.
             gc.set_threshold(10_000)
+        # A thread inherits the niceness of its creator, so the API's threads keep the process's.
+        api_loop = start_loop_thread("api")
+        os.nice(NODE_NICENESS)
         migrate_clinic_state(config, genesis)
         is_legacy = not has_owner and is_unowned_state(config.state_directory)
         node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
@@ -92,9 +106,10 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
                 node.context.worker.run_function(store_current_genesis, config, node.context.genesis)
             )
         )
+        node.on_model_change.append(partial(asyncio.get_running_loop().call_soon, _free_previous_model))
         api = StorageApi(node) if config.role == "storage" else ClinicApi(node, child)
         rotation = KeyRotation(config, node.endpoint, tasks)
         api.server.application.router.add_post("/v1/key-rotations", rotation.rotate_keys)
-        await api.server.start_serving(tasks, has_own_thread=True)
+        await api.server.start_serving(tasks, api_loop)
 
     run_node(config, start_node)

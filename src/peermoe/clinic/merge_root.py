@@ -7,10 +7,9 @@ from collections.abc import Iterator
 
 from peermoe.blobs.codec import Buffer
 from peermoe.blobs.download import Transfer, create_transfer, list_sources
-from peermoe.blobs.merge import compute_version
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.plan import UNAVAILABLE_CODE, MergePlan, compute_plan_hash
-from peermoe.blobs.reducer import Reducer, check_coverage
+from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.step_feed import StepFeed, compute_topic
 from peermoe.blobs.store import Entry
 from peermoe.blobs.update_codec import UpdateSum
@@ -87,7 +86,7 @@ class MergeRoot:
         self, plan: MergePlan, step_key: bytes, initial_file: _InitialFile
     ) -> MergeResult:
         context, get_time = self._context, asyncio.get_running_loop().time
-        started_at = get_time()
+        started_at, topic = get_time(), compute_topic(step_key, plan.lineage)
         sources = plan.list_sources()
         initial_package = context.packages.find_initial_package(plan.expert, sources[0].digest)
         transfers = [
@@ -99,8 +98,7 @@ class MergeRoot:
             )
             for source in sources[bool(initial_package) :]
         ]
-        total, contribution_ids = await self._reducer.sum_node(plan.root)
-        check_coverage(plan.root, contribution_ids)
+        total = await self._reducer.sum_node(plan.root, topic)
         if plan.released_terms:
             await self._add_released_terms(plan, total)
         inputs: list[Buffer] = [initial_package] if initial_package else []
@@ -119,7 +117,7 @@ class MergeRoot:
             raise RefusalError("invalid_sum", str(error)) from error
         computed_at = get_time()
         entries = [Entry(plan.create_pin(blob.digest), blob.data) for blob in blobs]
-        self._step_feed.publish_step(compute_topic(step_key, plan.lineage), entries[1].pin, blobs[1])
+        self._step_feed.publish_step(topic, entries[1].pin, blobs[1])
         reach_crash_point("root.before_fsync")
         await self._holder.hold_blobs(entries)
         reach_crash_point("root.after_fsync")
@@ -128,19 +126,15 @@ class MergeRoot:
         self._holder.report_blobs([Held(entry.pin, size=len(entry.data)) for entry in entries])
         logger.info(
             "merge of %d contributions to expert %d: %.3f s to fetch, %.3f s to compute, %.3f s to store",
-            *(len(contribution_ids), plan.expert),
+            *(len(plan.root.list_terms()), plan.expert),
             *(gathered_at - started_at, computed_at - gathered_at, get_time() - computed_at),
         )
         return result
 
     async def _add_released_terms(self, plan: MergePlan, total: UpdateSum) -> None:
-        context = self._context
-        released_sum = ReleasedSum(context.packages, plan.expert)
+        released_sum = ReleasedSum(self._context.packages, plan.expert)
         for released in plan.released_terms:
-            term, sources = released.term, Sources(holders=released.term.holders)
-            blob = await context.exchange.fetch_blob(
-                term.digest, term.size, sources, Priority.MERGE, access_key=term.access_key
-            )
+            blob = await self._reducer.fetch_term(released.term)
             await self._reducer.run_pass(2, released_sum.add_term, released, blob)
         await self._reducer.run_pass(1, released_sum.add_result, total)
 
@@ -149,13 +143,12 @@ class MergeRoot:
     ) -> tuple[MergeResult, list[Transfer]]:
         """The blobs are the package, the step, and under a lossy encoding its remainder."""
         parent, *added = inputs
-        version = compute_version(
-            self._context.packages, plan.expert, parent, total, added, plan.folds, initial_file
-        )
+        packages = self._context.packages
+        version = packages.advance_version(plan.expert, parent, total, added, plan.folds, initial_file)
         has_package = version.package is not version.weights
-        package = _create_transfer(version.package, None if has_package else version.digest)
-        step = _create_transfer(version.step)
-        remainder = _create_transfer(version.remainder) if version.remainder else None
+        package = create_transfer(version.package, Priority.MERGE, None if has_package else version.digest)
+        step = create_transfer(version.step, Priority.MERGE)
+        remainder = create_transfer(version.remainder, Priority.MERGE) if version.remainder else None
         result = MergeResult(
             version.digest,
             step.digest,
@@ -166,7 +159,3 @@ class MergeRoot:
             package.size if has_package else 0,
         )
         return result, [package, step, *filter(None, [remainder])]
-
-
-def _create_transfer(blob: Buffer, digest: str | None = None) -> Transfer:
-    return create_transfer(blob, Priority.MERGE, digest)

@@ -6,7 +6,7 @@ instant, and neither ever answers with a version that the other has left or not 
 
 import contextlib
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from enum import IntEnum
 from functools import partial
@@ -20,7 +20,7 @@ from peermoe.ledger.promotions import Promotion
 from peermoe.model.personalisation import create_predictor
 from peermoe.model.protocol import FROZEN, SHARED, Tensors
 from peermoe.protocol.answers import Channel
-from peermoe.runtime.shared_slots import PackedValue, SharedSlots, SlotReader, create_slots, pack_value
+from peermoe.runtime.shared_slots import SharedSlots, SlotReader, create_slots
 from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore
@@ -67,10 +67,10 @@ class ModelPublisher:
         self._worker = context.environment.create_worker("mirror")
         self._staged_digests: dict[int, str] = {}
         node.latest.mirror = self
-        node.approved.guard_switch = lambda *approval: self._guard_slot(Slot.APPROVED, pack_value(approval))
+        node.approved.guard_switch = lambda *approval: self.slots.replace_value(Slot.APPROVED, approval)
         context.link.on_api_tokens = self._publish_api_tokens
         approved = node.approved.served
-        self.slots.write_packed(Slot.LATEST, _pack_bundle(node.latest.bundle))
+        self.slots.write_value(Slot.LATEST, _describe_bundle(node.latest.bundle))
         self.slots.write_value(
             Slot.APPROVED, approved is not None and (approved.promotion, node.approved.served_manifest)
         )
@@ -81,13 +81,7 @@ class ModelPublisher:
         await self._worker.run_function(self._write_packages, bundle.versions)
 
     def guard_switch(self, bundle: Bundle | None) -> contextlib.AbstractContextManager[None]:
-        return self._guard_slot(Slot.LATEST, _pack_bundle(bundle))
-
-    @contextlib.contextmanager
-    def _guard_slot(self, index: int, packed: PackedValue) -> Iterator[None]:
-        self.slots.mark_pending(index)
-        yield
-        self.slots.write_packed(index, packed)
+        return self.slots.replace_value(Slot.LATEST, _describe_bundle(bundle))
 
     def _write_packages(self, versions: Mapping[int, ServedVersion]) -> None:
         for expert, served in versions.items():
@@ -102,11 +96,11 @@ class ModelPublisher:
         self.slots.write_value(Slot.API_TOKENS, self._node.context.link.api_tokens)
 
 
-def _pack_bundle(bundle: Bundle | None) -> PackedValue:
+def _describe_bundle(bundle: Bundle | None) -> _BundleValue | None:
     if bundle is None:
-        return pack_value(None)
+        return None
     version_ids = {expert: served[:3] for expert, served in bundle.versions.items()}
-    return pack_value((version_ids, dict(bundle.personal), bundle.initial_experts))
+    return version_ids, dict(bundle.personal), set(bundle.initial_experts)
 
 
 def _require_value(value: T | None) -> T:
@@ -134,12 +128,12 @@ class MirroredModel:
             slots, Slot.APPROVED, lambda approval: approval and loader.submit(self._open_release, *approval)
         )
 
-    async def select_approved(self, channel: Channel | None) -> Bundle | None:
-        if channel == "latest" or ((loading := self._approved.read_value()) is False and channel is None):
-            return None
-        return _require_value(loading.result() if isinstance(loading, Future) and loading.done() else None)
-
-    async def select_latest(self, min_versions: Mapping[int, int]) -> Bundle:
+    async def select_bundle(self, channel: Channel | None, min_versions: Mapping[int, int]) -> Bundle:
+        loading = False if channel == "latest" else self._approved.read_value()
+        if loading is not False or channel == "approved":
+            return _require_value(
+                loading.result() if isinstance(loading, Future) and loading.done() else None
+            )
         version_ids, personal, initial_experts = _require_value(self._latest.read_value())
         if any(version_ids[expert][1] < version for expert, version in min_versions.items()):
             raise RefusalError("catching_up", "the served bundle is below `min_versions`")
@@ -147,13 +141,8 @@ class MirroredModel:
         def load_version(expert: int) -> ServedVersion:
             return ServedVersion(*version_ids[expert], bytes, self._load_tensors(expert, version_ids))
 
-        return Bundle(
-            Snapshot(load_version),
-            self._trainer,
-            personal,
-            initial_experts,
-            is_inline=self._storage.is_inline,
-        )
+        spec, is_inline = self._storage.genesis.model, self._storage.is_inline
+        return Bundle(spec, Snapshot(load_version), self._trainer, personal, initial_experts, None, is_inline)
 
     def _import_personal(self, value: _BundleValue) -> _BundleValue:
         with redact_trainer_errors():
@@ -175,10 +164,4 @@ class MirroredModel:
 
     def _open_release(self, promotion: Promotion, manifest: Manifest) -> Bundle:
         store = ReleaseStore(self._release_path, CacheDirectory(self._release_path))
-        storage = self._storage.open_model(manifest.model_id)
-        weights = storage.open_release(store, manifest.blobs)
-        # A damaged blob is read again by each request, until the clinic has repaired it.
-        with contextlib.suppress(RefusalError):
-            weights.preload_experts()
-        bundle = storage.create_bundle(self._name, weights.open_versions(), manifest.load_personal())
-        return bundle._replace(promotion=promotion)
+        return self._storage.open_release(self._name, store, manifest)._replace(promotion=promotion)

@@ -1,8 +1,10 @@
 """What a clinic needs to read its stored weights, none of which needs a network."""
 
+import contextlib
 import functools
 import logging
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -15,7 +17,7 @@ from peermoe.config import ClinicConfig
 from peermoe.data.schema import remove_other_columns
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.models import compute_model_id, find_model, set_model
-from peermoe.ledger.records import NetworkCreated
+from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.migrations.released_encoding.package import ReleasedEncoding
 from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
@@ -25,15 +27,15 @@ from peermoe.protocol.control import ReleaseBlob
 from peermoe.serving.bundle import Bundle, find_initial_experts
 from peermoe.serving.factored import create_factored_reader
 from peermoe.serving.prediction import redact_trainer_errors
-from peermoe.serving.release_store import ReleaseStore
-from peermoe.serving.release_weights import ReleaseWeights
-from peermoe.serving.versions import ServedVersion
+from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.serving.versions import LazyTensors, ServedVersion, add_frozen_tensors
 from peermoe.serving.weights import WeightStore, has_small_experts
 from peermoe.storage.cache import CacheDirectory
 
 logger = logging.getLogger(__name__)
 
 _CHANNEL_MEMORY_SHARE = 0.25
+_MIN_FACTORED_COUNT = 5
 
 
 def is_small_builtin_model(config: ClinicConfig, spec: ModelSpec) -> bool:
@@ -44,10 +46,11 @@ class ModelStorage:
     def __init__(self, config: ClinicConfig, genesis: NetworkCreated) -> None:
         self.definition = load_clinic_model(genesis.model, config)
         self.layout = ModelLayout(genesis.model)
+        self.is_inline = is_small_builtin_model(config, genesis.model)
         self.packages = PackageCodec(
             UpdateCodec(genesis.model, genesis.encoding, ReleasedEncoding(genesis.model)),
             genesis.initial_digests if genesis.model.seeded else {},
-            self._create_seeded_tensors,
+            functools.cache(self._create_seeded_tensors) if self.is_inline else self._create_seeded_tensors,
         )
         self.initial_digests = genesis.initial_digests
         # For the cached experts of a release, and of the prediction process's channel `latest`.
@@ -57,7 +60,6 @@ class ModelStorage:
         self.genesis = genesis
         self._verified_experts: set[int] = set()
         self.model_id = compute_model_id(genesis)
-        self.is_inline = is_small_builtin_model(config, genesis.model)
         # For the served release and an evaluated one.
         self._open_earlier_model = functools.lru_cache(2)(self._load_earlier_model)
 
@@ -88,8 +90,58 @@ class ModelStorage:
             self._read_factored,
         )
 
-    def open_release(self, store: ReleaseStore, blobs: Mapping[int, ReleaseBlob]) -> ReleaseWeights:
-        return ReleaseWeights(store, self.layout, self.packages, self.read_tensors, blobs, self.channel_bytes)
+    def open_versions(
+        self,
+        store: ReleaseStore,
+        blobs: Mapping[int, ReleaseBlob],
+        on_damage: Callable[[], object] = lambda: None,
+    ) -> dict[int, ServedVersion]:
+        """Return a release's, which keep their most recently used tensors within `channel_bytes`.
+
+        Raises RefusalError after a call of `on_damage`, as does a read of them on any thread.
+        """
+
+        def read_blob(expert: int) -> bytes:
+            if (content := store.read_blob(blobs[expert].blob_digest)) is None:
+                on_damage()
+                message = f"the release's copy of expert {format_expert(expert)} is missing or damaged"
+                raise RefusalError("catching_up", message)
+            return content
+
+        def load_weights(expert: int) -> Buffer:
+            return self.packages.materialise_weights(expert, read_blob(expert))
+
+        # A note can read three experts, and a factored one takes a small part of its file's size.
+        min_count = _MIN_FACTORED_COUNT if self._read_factored else 2
+        cached_count = max(min_count, int(self.channel_bytes // self.layout.expert.file_size))
+        load_tensors = functools.lru_cache(cached_count)(lambda e: self.read_tensors(e, read_blob(e)))
+        for expert in blobs if cached_count >= len(blobs) else ():
+            # A damaged blob is read again by each request, until the clinic has repaired it.
+            with contextlib.suppress(RefusalError):
+                load_tensors(expert)
+        versions = {
+            expert: ServedVersion(
+                expert,
+                blob.version,
+                blob.digest,
+                partial(load_weights, expert),
+                LazyTensors(self.layout.get_layout(expert).shapes, partial(load_tensors, expert)),
+            )
+            for expert, blob in blobs.items()
+        }
+        return add_frozen_tensors(versions)
+
+    def open_release(
+        self,
+        clinic: str,
+        store: ReleaseStore,
+        manifest: Manifest,
+        on_damage: Callable[[], object] = lambda: None,
+    ) -> Bundle:
+        """Raises RefusalError."""
+        storage = self.open_model(manifest.model_id)
+        versions = storage.open_versions(store, manifest.blobs, on_damage)
+        return storage.create_bundle(clinic, versions, manifest.load_personal())
 
     def create_bundle(self, clinic: str, versions: Mapping[int, ServedVersion], personal: Tensors) -> Bundle:
         """Return one with a new trainer, and without a promotion. Raises RefusalError."""
@@ -98,7 +150,7 @@ class ModelStorage:
             if personal:
                 trainer.import_personal(personal)
         initial_experts = find_initial_experts(versions, self.initial_digests)
-        return Bundle(versions, trainer, personal, initial_experts, None, self.genesis.model, self.is_inline)
+        return Bundle(self.genesis.model, versions, trainer, personal, initial_experts, None, self.is_inline)
 
     def read_tensors(self, expert: int, package: Buffer) -> Tensors:
         if self._read_factored and (tensors := self._read_factored(expert, package)):

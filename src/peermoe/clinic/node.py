@@ -18,7 +18,7 @@ from peermoe.blobs.step_feed import StepFeed
 from peermoe.blobs.store import BlobStore
 from peermoe.clinic.approval import ApprovedChannel
 from peermoe.clinic.author import Author
-from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.context import ClinicContext, report_refusal
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.health import HealthReporter, compute_input_digests
@@ -28,7 +28,7 @@ from peermoe.clinic.key_shares import find_seeds
 from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
-from peermoe.clinic.precomputation import RoundPrecomputation
+from peermoe.clinic.precomputation import precompute_rounds
 from peermoe.clinic.reachability import ReachabilityReporter, probe_peers
 from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.renewal import renew_certificates
@@ -138,7 +138,7 @@ class ClinicNode:
         self._next_genesis: NetworkCreated | None = None
         self._create_model_parts(storage)
         self.approved = ApprovedChannel(self.context, self._releases, self.training, self._bounds)
-        tasks.start_service(period.store_changes(self.context.link))
+        tasks.start_service(period.store_changes(self._dialer))
         self.witness: WitnessLink | None = None
         if config.witness:
             self.witness = WitnessLink(
@@ -236,37 +236,39 @@ class ClinicNode:
 
     async def _follow_models(self) -> None:
         """The witness, the blob store and the channel `approved` go on while the other parts are rebuilt."""
-        changed = self._dialer.changed
-        while await changed.wait_until(lambda: self._next_genesis):
-            genesis, link = self._next_genesis, self.context.link
-            assert genesis
-            try:
-                storage = await self.preparation.load_model(genesis)
-            except RefusalError as error:
-                link.session_refusal = f"the network has a new model, which this clinic cannot load: {error}"
-                logger.error("%s", link.session_refusal)
-                await asyncio.sleep(HTTP_TIMEOUT_S)
-                continue
-            if genesis is not self._next_genesis:
-                continue
-            self._next_genesis = None
-            link.close_connections()
-            await self.context.tasks.cancel_tasks()
-            self._seen_sequence = self._create_evidence().sequence
-            self._served_numbers = self._create_evidence().versions
-            previous_spec = self.context.genesis.model
-            self._create_model_parts(storage)
-            for expert in genesis.initial_digests:
-                if not keeps_encoding(previous_spec, genesis.model, expert):
-                    self.weights.delete_files(expert)
-            self.context.link.api_tokens = link.api_tokens
-            self.training.is_enabled &= not self.is_leaving
-            self._dialer.limiter.set_allowance(create_allowance(genesis, self._dialer.limiter.period_s))
-            self.approved.attach_parts(self.context, self._releases, self.training)
-            self.context.tasks.start_service(self._join_network())
-            logger.info("this clinic runs the network's new model")
-            for callback in self.on_model_change:
-                callback()
+        while await self._dialer.changed.wait_until(lambda: self._next_genesis):
+            await self._replace_model()
+
+    async def _replace_model(self) -> None:
+        genesis, link = self._next_genesis, self.context.link
+        assert genesis
+        try:
+            storage = await self.preparation.load_model(genesis)
+        except RefusalError as error:
+            link.session_refusal = f"the network has a new model, which this clinic cannot load: {error}"
+            logger.error("%s", link.session_refusal)
+            await asyncio.sleep(HTTP_TIMEOUT_S)
+            return
+        if genesis is not self._next_genesis:
+            return
+        self._next_genesis = None
+        link.end_session()
+        await self.context.tasks.cancel_tasks()
+        evidence = self._create_evidence()
+        self._seen_sequence, self._served_numbers = evidence.sequence, evidence.versions
+        previous_spec = self.context.genesis.model
+        self._create_model_parts(storage)
+        for expert in genesis.initial_digests:
+            if not keeps_encoding(previous_spec, genesis.model, expert):
+                self.weights.delete_files(expert)
+        self.context.link.api_tokens = link.api_tokens
+        self.training.is_enabled &= not self.is_leaving
+        self._dialer.limiter.set_allowance(create_allowance(genesis, self._dialer.limiter.period_s))
+        self.approved.attach_parts(self.context, self._releases, self.training)
+        self.context.tasks.start_service(self._join_network())
+        logger.info("this clinic runs the network's new model")
+        for callback in self.on_model_change:
+            callback()
 
     def handle_message(self, message: control.CoordinatorMessage) -> None:
         context = self.context
@@ -294,7 +296,7 @@ class ClinicNode:
             case control.Prefetch():
                 self.rounds.prefetch_heads(message.heads)
             case control.StartSum():
-                self.reducer.start_sum(message.node)
+                self.reducer.start_sum(message.node, message.topic)
             case control.Merge():
                 context.tasks.start_task(self._merge_root.run_plan(message.plan, message.step_key))
             case control.Relays():
@@ -359,23 +361,14 @@ class ClinicNode:
         )
 
     async def _start_ingestion(self, is_loaded: asyncio.Event) -> None:
-        def get_round_number() -> int:
-            return self.rounds.round_number
-
-        try:
+        context, rounds, training = self.context, self.rounds, self.training
+        with report_refusal(context.link):
             await self.ingestion.load_initial_notes()
-            await self.training.adopt_notes(self.ingestion.loaded)
-        except RefusalError as error:
-            self.context.link.report_problem(error.code, str(error))
+            await training.adopt_notes(self.ingestion.loaded)
         is_loaded.set()
-        self.ingestion.progress.is_throttled = lambda: (
-            not self.rounds.is_idle() or self.training.watchdog.is_busy
-        )
-        precomputation = RoundPrecomputation(
-            self.context, self.model, self.training, self.rounds.is_idle, get_round_number
-        )
-        self.context.tasks.start_service(self.ingestion.follow_exports(get_round_number))
-        self.context.tasks.start_service(precomputation.run_between_rounds())
+        self.ingestion.progress.is_throttled = lambda: not rounds.is_idle() or training.watchdog.is_busy
+        context.tasks.start_service(self.ingestion.follow_exports(lambda: rounds.round_number))
+        context.tasks.start_service(precompute_rounds(context, self.model, training, self.latest, rounds))
 
     async def _join_network(self) -> None:
         config, context = self.config, self.context

@@ -17,7 +17,7 @@ from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.migrations.served_bundle import convert_served_files
 from peermoe.model.personalisation import fit_personal_parts
-from peermoe.model.protocol import FROZEN, SHARED, Tensors
+from peermoe.model.protocol import Tensors
 from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.answers import Channel
 from peermoe.serving.bundle import stream_dense_model
@@ -25,7 +25,7 @@ from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, ReleaseStore
 from peermoe.serving.stored_bundle import StoredBundle, read_stored_bundle
 from peermoe.serving.version_bounds import BOUNDS_DIRECTORY_NAME, read_bounds
-from peermoe.serving.versions import ServedVersion, list_digests
+from peermoe.serving.versions import ServedVersion, add_frozen_tensors, list_digests
 from peermoe.storage.cache import CacheDirectory
 
 # How long a running clinic may take to store the weights of a rollback.
@@ -51,9 +51,8 @@ class StoredModel(NamedTuple):
 
 def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileContent:
     """Raises InputError or RefusalError."""
-    model = open_stored_model(
-        config, ModelStorage(config, load_current_genesis(config)), channel, _ROLLBACK_TIMEOUT_S
-    )
+    storage = ModelStorage(config, load_current_genesis(config))
+    model = open_stored_model(config, storage, channel, _ROLLBACK_TIMEOUT_S)
     return stream_dense_model(model.storage.definition.spec, model.storage.initial_digests, *model[1:])
 
 
@@ -75,7 +74,7 @@ def open_stored_model(
             )
     if channel == "approved":
         raise InputError(f"{path} has no approved model")
-    return _open_latest_model(config, storage, storage.genesis, timeout_s if bounds.max_versions else 0.0)
+    return _open_latest_model(config, storage, timeout_s if bounds.max_versions else 0.0)
 
 
 def _open_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption: Adoption) -> StoredModel:
@@ -86,15 +85,13 @@ def _open_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption
         if releases.read_blob(blob.blob_digest) is None:
             raise _create_damage_error(expert)
     storage = storage.open_model(manifest.model_id)
-    versions = storage.open_release(releases, manifest.blobs).open_versions()
+    versions = storage.open_versions(releases, manifest.blobs)
     return StoredModel(storage, versions, manifest.load_personal(), adoption.promotion)
 
 
-def _open_latest_model(
-    config: ClinicConfig, storage: ModelStorage, genesis: NetworkCreated, timeout_s: float
-) -> StoredModel:
+def _open_latest_model(config: ClinicConfig, storage: ModelStorage, timeout_s: float) -> StoredModel:
     """A running clinic deletes its stored bundle in a rollback, and replaces it after each merge."""
-    deadline = time.monotonic() + timeout_s
+    genesis, deadline = storage.genesis, time.monotonic() + timeout_s
     while not (stored := _read_bundle(config, genesis)):
         if time.monotonic() >= deadline:
             raise RefusalError(
@@ -109,9 +106,9 @@ def _open_latest_model(
         store.verify_expert(expert)
         if store.get_served(expert) is None:
             if _read_bundle(config, genesis) != stored:
-                return _open_latest_model(config, storage, genesis, timeout_s)
+                return _open_latest_model(config, storage, timeout_s)
             raise _create_damage_error(expert)
-    versions = store.list_versions()
+    versions = add_frozen_tensors(store.list_versions())
     if stored.fitted_digests is not None and stored.fitted_digests.items() <= list_digests(versions).items():
         personal: Tensors = safetensors.numpy.load(stored.personal)
     else:
@@ -139,7 +136,8 @@ def _fit_personal_parts(config: ClinicConfig, storage: ModelStorage, tensors: di
     note_format = bind_columns(config.notes, spec.get_columns())
     notes = check_exports(config.data_directory, spec.labels, note_format).train
     name = HOST_ENVIRONMENT.network.load_identity(config.credentials).name
-    inputs = tensors | {SHARED: {**tensors.get(FROZEN, {}), **tensors[SHARED]}}
     trainer = storage.definition.create_trainer(name)
     with redact_trainer_errors():
-        return fit_personal_parts(trainer, notes.texts, notes.label_indices, inputs.__getitem__, config.train)
+        return fit_personal_parts(
+            trainer, notes.texts, notes.label_indices, tensors.__getitem__, config.train
+        )

@@ -1,11 +1,14 @@
-"""Fits the trainer's personal parts, and tracks the weights and the notes that the fit has read."""
+"""Fits the trainer's personal parts, and decides whether a fit belongs to the weights and the notes."""
 
-import contextlib
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+import safetensors.numpy
+
+from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.ingestion import LoadedNotes
-from peermoe.ledger.records import NetworkCreated
+from peermoe.clinic.training import URGENT_NICENESS, Training
+from peermoe.errors import RefusalError
 from peermoe.model.personalisation import (
     copy_personal_parts,
     create_predictor,
@@ -14,7 +17,8 @@ from peermoe.model.personalisation import (
 )
 from peermoe.model.protocol import SHARED, Tensors, Trainer
 from peermoe.serving.bundle import find_initial_experts
-from peermoe.serving.versions import ServedVersion, Snapshot, list_digests
+from peermoe.serving.stored_bundle import StoredBundle
+from peermoe.serving.versions import Snapshot, Versions, list_digests
 
 
 class Fit(NamedTuple):
@@ -28,27 +32,26 @@ class Fit(NamedTuple):
     notes: LoadedNotes | None = None
     # The trainer's `has_provisional_fit`: it has approximated what its precomputation will compute.
     is_provisional: bool = False
+    # Set once that precomputation has ended.
+    is_expired: bool = False
 
 
 class PersonalParts:
-    """`restore_fit` and `update_fit` run on the trainer's thread."""
+    def __init__(self, context: ClinicContext, training: Training) -> None:
+        # Of the last fit, without its wait for the trainer.
+        self.fit_duration_s = 0.0
+        self._context = context
+        self._training = training
+        self._trainer = training.trainer
+        self._has_columns = len(context.genesis.model.columns or ()) > 1
+        # For a clinic whose personal parts never change.
+        self._constant_fit = Fit({}, training.initial_personal, training.trainer)
 
-    def __init__(
-        self, trainer: Trainer, create_trainer: Callable[[], Trainer], genesis: NetworkCreated
-    ) -> None:
-        self.initial: Tensors = {}
-        # A trainer that cannot export its personal parts still trains.
-        with contextlib.suppress(Exception):
-            self.initial = copy_personal_parts(trainer)
-        self.fit: Fit | None = None
-        self.expired_fit: Fit | None = None
-        self._trainer = trainer
-        self._create_trainer = create_trainer
-        self._genesis = genesis
-
-    def find_fit(self, versions: Mapping[int, ServedVersion], notes: LoadedNotes | None) -> Fit | None:
-        """Return the last fit if it belongs to `versions` and `notes`."""
-        fit = self.fit
+    def find_fit(self, fit: Fit | None, versions: Versions, checks_notes: bool = True) -> Fit | None:
+        """Return personal parts for `versions`, if they need no work. `fit` is the last one."""
+        training, notes = self._training, self._training.adopted
+        if not (training.is_personalised or (training.has_exports and self._has_columns)):
+            return self._constant_fit
         if fit is None or not fit.digests.items() <= list_digests(versions).items():
             return None
         if notes is None or notes.is_empty:
@@ -57,54 +60,80 @@ class PersonalParts:
             # A restart must not advance a fit that depends on its past, nor repeat one on a smaller sample.
             is_current = notes.is_provisional or not has_stateless_fit(self._trainer)
         else:
-            is_current = notes is fit.notes and fit is not self.expired_fit
-        return fit if is_current else None
+            is_current = notes is fit.notes and not fit.is_expired
+        return fit if is_current or (fit.has_notes and not checks_notes) else None
 
-    def restore_fit(self, digests: Mapping[int, str], personal: Tensors, has_notes: bool) -> None:
-        self._import_parts(personal)
-        self.fit = Fit(digests, personal, self._create_predictor(personal), has_notes)
+    async def restore_fit(self, stored: StoredBundle) -> Fit | None:
+        """Return the fit of an earlier process. Raises RefusalError."""
 
-    def update_fit(
-        self,
-        versions: Mapping[int, ServedVersion],
-        notes: LoadedNotes | None,
-        round_number: int | None,
-        is_personalised: bool,
-    ) -> Fit:
-        """With `round_number`, a fit that depends on its past takes one step. Otherwise it starts again."""
-        trainer, genesis, read_versions = self._trainer, self._genesis, Snapshot(versions.__getitem__)
-        shared, has_notes = (
-            read_versions[SHARED].tensors,
-            bool(is_personalised and notes and not notes.is_empty),
-        )
-        if has_stateless_fit(trainer) or not (has_notes and self.fit and self.fit.has_notes):
+        def import_fit() -> Fit:
+            self._import_parts(personal := safetensors.numpy.load(stored.personal))
+            return Fit(
+                stored.fitted_digests or {}, personal, self._create_predictor(personal), stored.has_notes
+            )
+
+        ingestion = self._training.ingestion
+        ingestion.directory_inode, ingestion.link_inodes = stored.directory_inode, stored.link_inodes
+        return await self._training.run_trainer(import_fit) if self._training.is_personalised else None
+
+    async def fit_versions(
+        self, list_versions: Callable[[], Versions], round_number: int | None, requires_notes: bool
+    ) -> tuple[Versions, Fit]:
+        """Fit the versions that `list_versions` returns once the trainer is free. Raises RefusalError.
+
+        With `round_number`, a fit that depends on its past takes one step. Otherwise it starts again.
+        With `requires_notes`, only a deletion of the exports yields a fit without notes.
+        """
+        training, get_time = self._training, self._context.environment.get_precise_time
+
+        def run_fit() -> tuple[Versions, Fit]:
+            training.set_notes(training.adopted or training.ingestion.loaded)
+            notes, versions, started_at = training.adopted, list_versions(), get_time()
+            if notes is None and (unprepared := training.ingestion.train_notes) and unprepared.texts:
+                message = "the personal parts cannot be fitted: the notes are not loaded"
+                raise RefusalError("catching_up", message)
+            if requires_notes and (notes is None or (notes.is_empty and not notes.is_deleted)):
+                raise RefusalError(
+                    "bad_export",
+                    "new versions are not served while the training notes are unavailable; restore the "
+                    "exports, or set `train = false` to serve them without personal parts",
+                )
+            fit = self._compute_fit(versions, notes, round_number)
+            self.fit_duration_s = get_time() - started_at
+            training.check_columns(versions[SHARED].tensors)
+            return versions, fit
+
+        return await training.run_trainer(run_fit, URGENT_NICENESS)
+
+    # On the trainer's thread
+
+    def _compute_fit(self, versions: Versions, notes: LoadedNotes | None, round_number: int | None) -> Fit:
+        trainer, genesis, read_versions = self._trainer, self._context.genesis, Snapshot(versions.__getitem__)
+        shared, is_personalised = read_versions[SHARED].tensors, self._training.is_personalised
+        has_notes = bool(is_personalised and notes and not notes.is_empty)
+        if round_number is None or has_stateless_fit(trainer) or not has_notes:
             round_number = None
-        if round_number is None:
             # With too few notes, a trainer would keep the parts of other weights.
-            self._import_parts(self.initial)
-        if len(genesis.model.columns or ()) > 1:
+            self._import_parts(self._training.initial_personal)
+        if self._has_columns:
             # Routing checks the clinic's columns against the shared parts, also without training.
             trainer.route_texts([""], shared)
         is_untrained = len(find_initial_experts(versions, genesis.initial_digests)) == len(versions)
         if is_untrained and not genesis.model.is_restored:
             read_versions.update(versions)
             has_notes = False
-        elif is_personalised and round_number is not None:
+        elif round_number is not None:
             trainer.personalise_model(round_number, shared, read_versions.load_tensors)
         elif is_personalised and notes:
             personalise_until_converged(trainer, shared, read_versions.load_tensors)
         personal = copy_personal_parts(trainer)
-        predictor, is_provisional = (
-            self._create_predictor(personal),
-            getattr(trainer, "has_provisional_fit", False),
-        )
-        self.fit = Fit(list_digests(read_versions), personal, predictor, has_notes, notes, is_provisional)
-        self.expired_fit = None
-        return self.fit
+        predictor = self._create_predictor(personal)
+        is_provisional = getattr(trainer, "has_provisional_fit", False)
+        return Fit(list_digests(read_versions), personal, predictor, has_notes, notes, is_provisional)
 
     def _import_parts(self, personal: Tensors) -> None:
         if personal:
             self._trainer.import_personal({name: tensor.copy() for name, tensor in personal.items()})
 
     def _create_predictor(self, personal: Tensors) -> Trainer:
-        return create_predictor(self._trainer, self._create_trainer, personal)
+        return create_predictor(self._trainer, self._training.create_trainer, personal)

@@ -23,6 +23,7 @@ from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.neural import MODEL_NAME as NEURAL_MODEL
 from peermoe.model.protocol import SHARED, Model, ModelSpec
 from peermoe.runtime.child import Child, fork_child, spawn_child
+from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.process import configure_allocator
 from peermoe.runtime.shared_slots import SharedSlots
 
@@ -56,6 +57,10 @@ def _preload_model(model: Model) -> None:
     trainer = model.create_trainer("")
     shared, general = (model.create_initial_weights(expert) or {} for expert in (SHARED, GENERAL_EXPERT))
     trainer.predict_batch(trainer.route_texts(["headahce"], shared), shared, {GENERAL_EXPERT: general})
+
+
+async def _spawn_server() -> Child:
+    return spawn_child(prediction_server.__name__)
 
 
 class PredictionProcess:
@@ -100,7 +105,9 @@ class PredictionProcess:
         while True:
             started_at = self._loop.time()
             try:
-                exit_code = await self._run_child(child or spawn_child(prediction_server.__name__), slots)
+                # The child inherits the niceness of the thread that spawns it.
+                child = child or await run_on_loop(self._server.loop, _spawn_server())
+                exit_code = await self._run_child(child, slots)
                 logger.error("the prediction process has ended with exit code %d", exit_code)
             except OSError as error:
                 logger.error("the prediction process cannot start: %s", error)

@@ -65,9 +65,10 @@ def _create_server(
     config, spec, parent = settings.config, settings.genesis.model, ParentState(settings.parent_pid)
     model = MirroredModel(slots, storage or ModelStorage(config, settings.genesis), config, settings.name)
     proxy = ApiProxy(lambda pair_end: socket.send_fds(control, [_CONNECTION_MESSAGE], [pair_end.fileno()]))
-    predictor = Predictor(spec.labels, HOST_ENVIRONMENT)
-    prediction = PredictionApi(spec, predictor, model.select_latest, model.select_approved, config.notes)
-    prediction.delegate_request = proxy.fetch_content
+    predictor = Predictor(HOST_ENVIRONMENT)
+    prediction = PredictionApi(
+        lambda _: spec, predictor, model.select_bundle, config.notes, None, proxy.fetch_content
+    )
 
     async def get_no_metrics() -> dict[str, float]:
         return {}

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext, suppress
+from functools import partial
 
 import msgspec
 
@@ -25,7 +26,6 @@ from peermoe.runtime.timeouts import limit_running_time
 from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore, create_manifest
-from peermoe.serving.release_weights import ReleaseWeights
 from peermoe.serving.versions import Snapshot
 from peermoe.transport.endpoint import Peer
 
@@ -46,6 +46,7 @@ class ReleaseLoader:
         self.relay_path: tuple[Peer, ...] = ()
         self._context = context
         self._storage = storage
+        self._open_release = partial(storage.open_release, context.name, self.store)
         self._training = training
         # `leave` turns off `training.is_enabled`, but the clinic still serves its releases.
         self._is_training = config.train
@@ -144,9 +145,9 @@ class ReleaseLoader:
     async def fit_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest:
         """Fit the personal parts of a fetched release on the current notes."""
         storage = await self._open_storage(model_id := self._model_ids.get(release, FOUNDING_MODEL_ID))
-        weights, notes = storage.open_release(self.store, blobs), self._training.ingestion.train_notes
+        notes = self._training.ingestion.train_notes or Notes((), ())
         notes = await self.worker.run_function(
-            convert_notes, notes or Notes((), ()), self._context.genesis.model, storage.genesis.model
+            convert_notes, notes, self._context.genesis.model, storage.genesis.model
         )
         texts, label_indices = notes.texts, notes.label_indices
         trainer = await self._training.run_trainer(
@@ -155,11 +156,10 @@ class ReleaseLoader:
         prepared = await self._training.ingestion.prepare_notes(trainer, notes)
 
         def fit_parts() -> Manifest:
-            load_tensors = Snapshot(weights.open_versions().__getitem__).load_tensors
+            load_tensors = Snapshot(storage.open_versions(self.store, blobs).__getitem__).load_tensors
             personal = fit_personal_parts(
                 trainer, texts, label_indices, load_tensors, self._is_training, prepared.adopt_notes
             )
-            weights.evict_experts()
             return create_manifest(blobs, personal, bool(texts), model_id)
 
         # A model's training code may use process-wide state, such as PyTorch's random generator.
@@ -170,22 +170,15 @@ class ReleaseLoader:
         for blob in manifest.blobs.values():
             if await self.read_blob(blob.blob_digest) is None:
                 return None
-        weights = (await self._open_storage(manifest.model_id)).open_release(self.store, manifest.blobs)
-        weights.on_damage = on_damage
-        await self.worker.run_function(weights.preload_experts)
-        return await self.worker.run_function(self._create_bundle, manifest, weights)
+        return await self.worker.run_function(self._open_release, manifest, on_damage)
 
     async def predict_with_manifest(self, manifest: Manifest, notes: Notes) -> Predictions:
-        weights = (await self._open_storage(manifest.model_id)).open_release(self.store, manifest.blobs)
-        bundle = await self.worker.run_function(self._create_bundle, manifest, weights)
-        predictions = await self.predict_with_bundle(bundle, notes)
-        await self.worker.run_function(weights.evict_experts)
-        return predictions
+        bundle = await self.worker.run_function(self._open_release, manifest)
+        return await self.predict_with_bundle(bundle, notes)
 
     async def predict_with_bundle(self, bundle: Bundle, notes: Notes) -> Predictions:
         """The result has the current model's labels, whichever model `bundle` has."""
-        current = self._context.genesis.model
-        spec = bundle.spec or current
+        current, spec = self._context.genesis.model, bundle.spec
 
         def predict_notes() -> Predictions:
             texts = select_columns(notes.texts, current, spec)
@@ -201,12 +194,9 @@ class ReleaseLoader:
     def filter_comparable(self, bundle: Bundle | None) -> Bundle | None:
         """Return `bundle` if it reads the current notes as they are, so that each round can score it."""
         current = self._context.genesis.model
-        spec = (bundle and bundle.spec) or current
-        return (
-            bundle if (spec.labels, spec.get_columns()) == (current.labels, current.get_columns()) else None
-        )
-
-    def _create_bundle(self, manifest: Manifest, weights: ReleaseWeights) -> Bundle:
-        return self._storage.open_model(manifest.model_id).create_bundle(
-            self._context.name, weights.open_versions(), manifest.load_personal()
-        )
+        if bundle and (bundle.spec.labels, bundle.spec.get_columns()) == (
+            current.labels,
+            current.get_columns(),
+        ):
+            return bundle
+        return None

@@ -140,7 +140,7 @@ class ModelPreparation:
         if 2 * np.count_nonzero(change) > len(change):
             return compute_digest(weights), weights
         packages.codec.add_exact_values(total := packages.codec.create_sum(), change)
-        converted, _, digest, _ = packages.advance_version(
+        converted, _, digest, *_ = packages.advance_version(
             expert, packages.create_initial_package(expert), total, (), False
         )
         # Releases of both models share the blob of unchanged weights, so it must depend on neither.

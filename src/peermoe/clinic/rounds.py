@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine, Iterable, Iterator
+from collections.abc import Coroutine, Iterable
 from functools import partial
 from typing import Any
 
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from peermoe.blobs.messages import Priority
 from peermoe.clinic.author import Author
-from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.context import ClinicContext, report_refusal
 from peermoe.clinic.core import round as core
 from peermoe.clinic.core.author import RoundStarted, Stage, TrainingEnded
 from peermoe.clinic.latest import LatestChannel
@@ -118,16 +118,9 @@ class RoundDriver:
                         self._start_uploads(effect)
                     self._tasks[effect] = self._context.tasks.start_task(self._run_job(effect))
 
-    @contextlib.contextmanager
-    def _report_failure(self) -> Iterator[None]:
-        try:
-            yield
-        except RefusalError as error:
-            self._context.link.report_problem(error.code, str(error))
-
     async def _run_job(self, job: core.Job) -> None:
         result = None
-        with self._report_failure():
+        with report_refusal(self._context.link):
             result = await self._create_coroutine(job)
         self._tasks.pop(job, None)
         self._handle_event(core.JobFinished(job, result))
@@ -163,14 +156,14 @@ class RoundDriver:
         def submit_updates(shared_version: int, updates: list[Update]) -> None:
             for trained, data in updates:
                 declaration = replace(trained, shared_version=shared_version)
-                with self._report_failure():
+                with report_refusal(self._context.link):
                     priority = _get_priority(job, declaration.expert)
                     self._author.submit_contribution(declaration, data, priority, job.round_number)
 
         experts = [expert for expert in job.experts if expert in self._author.core.untrained_experts]
         if (shared := job.selection.shared) and experts:
             on_updates = partial(submit_updates, shared.version)
-            with self._report_failure():
+            with report_refusal(self._context.link):
                 if experts := await self._training.wait_for_inputs(experts, self._author.core.is_base_used):
                     await self._training.watchdog.run_job(
                         self._training.train_experts(job.round_number, shared.tensors, experts, on_updates)

@@ -7,7 +7,6 @@ from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.offline_export import open_stored_model
 from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
-from peermoe.model.protocol import FROZEN, SHARED
 from peermoe.protocol.answers import Channel
 from peermoe.runtime.loops import run_on_loop
 from peermoe.serving.bundle import Bundle
@@ -55,9 +54,6 @@ class StaleBundles:
             storage, versions, personal, promotion = open_stored_model(
                 self._node.config, self._node.storage, channel, 0.0
             )
-            if FROZEN in versions and not promotion:
-                tensors = {**versions[FROZEN].tensors, **versions[SHARED].tensors}
-                versions[SHARED] = versions[SHARED]._replace(tensors=tensors)
             bundle = storage.create_bundle(self._node.context.name, versions, personal)
         except (InputError, RefusalError) as error:
             logger.warning("a request with allow_stale has no stored model: %s", error)

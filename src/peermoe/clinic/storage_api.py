@@ -26,9 +26,7 @@ class StorageApi(ClinicApi):
         self.server.application.middlewares.append(_refuse_model_requests)
 
     def _check_ready(self) -> None:
-        link = self._context.link
-        if link.is_revoked and link.joined_sequence is None:
-            raise RefusalError("revoked", f"the key of {self._context.name} is revoked, so it cannot join")
+        self._check_revocation()
         self._node.model.check_joined()
 
     async def _get_metrics(self) -> dict[str, float]:

@@ -5,7 +5,7 @@ import math
 import zlib
 from pathlib import Path
 
-from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.environment import Environment
 
 _FILE_NAME = "period.v1"
@@ -21,9 +21,9 @@ class StoredPeriod:
         with contextlib.suppress(OSError, ValueError, zlib.error):
             self.period_s = float(zlib.decompress(self._cache.read_file(_FILE_NAME)))
 
-    async def store_changes(self, link: CoordinatorLink) -> None:
-        limiter = link.dialer.limiter
-        while await link.changed.wait_until(
+    async def store_changes(self, dialer: CoordinatorDialer) -> None:
+        limiter = dialer.limiter
+        while await dialer.changed.wait_until(
             lambda: not math.isclose(limiter.period_s, self.period_s, rel_tol=_TOLERANCE)
         ):
             self.period_s = limiter.period_s

@@ -4,17 +4,16 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
-from functools import partial
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
+from functools import cache, partial
 from typing import TypeVar
 
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.store import compute_digest
-from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.context import ClinicContext, report_refusal
 from peermoe.clinic.core.round import Report, Selection
 from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
-from peermoe.clinic.personal_parts import Fit, PersonalParts
 from peermoe.clinic.scoring import Scorer
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.config import ClinicConfig
@@ -24,6 +23,7 @@ from peermoe.matching.protocol import MatchReport
 from peermoe.model.basis import get_generation
 from peermoe.model.deltas import project_delta
 from peermoe.model.factors import Coordinates
+from peermoe.model.personalisation import copy_personal_parts
 from peermoe.model.protocol import (
     SHARED,
     ExpertUpdate,
@@ -43,8 +43,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 # A thread cannot lower its niceness again, so the trainer has one for each priority, and uses one at a time.
-# A fit or a long training yields to predictions. A short one must not queue behind a holder's uploads.
-_SHORT_TRAINING_NICENESS, _URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 4, 10
+# A fit or a long training yields to merges. A short one must not queue behind a holder's uploads.
+_SHORT_TRAINING_NICENESS, URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 4, 10
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
 
@@ -63,6 +63,7 @@ class Training:
         health: HealthReporter,
     ) -> None:
         self.trainer = trainer
+        self.create_trainer = create_trainer
         self.is_enabled = config.train
         self.ingestion = ingestion
         self.watchdog = TrainerWatchdog(context.tasks, context.link.report_problem)
@@ -75,32 +76,22 @@ class Training:
         self._incompatible_columns: list[str] | None = None
         self._used_experts: Collection[int] = model.experts
         self._loop = asyncio.get_running_loop()
-        self._worker = context.environment.create_worker("trainer", niceness=_BACKGROUND_NICENESS)
-        self._urgent_worker = context.environment.create_worker("trainer", niceness=_URGENT_NICENESS)
+        self._get_worker = cache(partial(context.environment.create_worker, "trainer", 1))
         is_short = getattr(trainer, "has_short_training", False)
-        self._training_worker = context.environment.create_worker(
-            "trainer", niceness=_SHORT_TRAINING_NICENESS if is_short else _URGENT_NICENESS
-        )
+        self._training_niceness = _SHORT_TRAINING_NICENESS if is_short else URGENT_NICENESS
         self._trainer_lock = asyncio.Lock()
-        self._personal = PersonalParts(trainer, create_trainer, context.genesis)
-        self._has_exports = config.data_directory is not None
+        self.initial_personal: Tensors = {}
+        # A trainer that cannot export its personal parts still trains.
+        with contextlib.suppress(Exception):
+            self.initial_personal = copy_personal_parts(trainer)
+        self.has_exports = config.data_directory is not None
         # The configuration declares it: neither the present notes nor earlier ones decide.
-        self.is_personalised = config.train and self._has_exports and bool(self._personal.initial)
-        self._checks_columns = self._has_exports and len(context.genesis.model.columns or ()) > 1
-        # For a clinic whose personal parts never change.
-        self._constant_fit = Fit({}, self._personal.initial, trainer)
-        self._is_fit_withdrawn = False
-        # Of the last fit, without its wait for the trainer.
-        self.fit_duration_s = 0.0
+        self.is_personalised = config.train and self.has_exports and bool(self.initial_personal)
 
-    async def run_trainer(
-        self, function: Callable[[], T], *, is_urgent: bool = False, is_training: bool = False
-    ) -> T:
-        worker = self._training_worker if is_training else self._urgent_worker if is_urgent else self._worker
-
+    async def run_trainer(self, function: Callable[[], T], niceness: int = _BACKGROUND_NICENESS) -> T:
         async def run_exclusively() -> T:
             async with self._trainer_lock:
-                return await worker.run_function(run_job)
+                return await self._get_worker(niceness).run_function(run_job)
 
         def run_job() -> T:
             with redact_trainer_errors():
@@ -113,76 +104,7 @@ class Training:
     async def adopt_notes(self, notes: LoadedNotes | None) -> None:
         """Call this only between rounds."""
         if notes is not self.adopted:
-            await self.run_trainer(partial(self._adopt_notes, notes))
-
-    async def restore_fit(self, digests: Mapping[int, str], personal: Tensors, has_notes: bool) -> None:
-        """Adopt the fit of an earlier process."""
-        if self.is_personalised:
-            with self._report_failure():
-                await self.run_trainer(partial(self._personal.restore_fit, digests, personal, has_notes))
-
-    def withdraw_fit(self) -> None:
-        """After a rollback, a fit that depends on its past must start again."""
-        self._is_fit_withdrawn = True
-
-    def expire_provisional_fit(self) -> None:
-        """Call this once the trainer's caches are filled, with which it fits exactly."""
-        if (fit := self._personal.fit) and fit.is_provisional:
-            self._personal.expired_fit = fit
-            self._model.changed.notify_waiters()
-
-    def find_fit(self, versions: Mapping[int, ServedVersion], checks_notes: bool = True) -> Fit | None:
-        """Return personal parts for `versions`, if they need no work."""
-        if not (self.is_personalised or self._checks_columns):
-            return self._constant_fit
-        if self._is_fit_withdrawn:
-            return None
-        fit = self._personal.find_fit(versions, self.adopted)
-        if fit or checks_notes:
-            return fit
-        fit = self._personal.find_fit(versions, None)
-        return fit if fit and fit.has_notes else None
-
-    async def fit_versions(
-        self,
-        list_versions: Callable[[], Mapping[int, ServedVersion]],
-        round_number: int,
-        requires_notes: bool,
-    ) -> tuple[Mapping[int, ServedVersion], Fit]:
-        """Fit the versions that `list_versions` returns once the trainer is free. Raises RefusalError.
-
-        With `requires_notes`, only a deletion of the exports yields a fit without notes.
-        """
-        is_withdrawn = self._is_fit_withdrawn
-
-        def run_fit() -> tuple[Mapping[int, ServedVersion], Fit]:
-            if self.adopted is None:
-                self._adopt_notes(self.ingestion.loaded)
-            notes, versions = self.adopted, list_versions()
-            if notes is None and (unprepared := self.ingestion.train_notes) and unprepared.texts:
-                raise RefusalError(
-                    "catching_up", "the personal parts cannot be fitted: the notes are not loaded"
-                )
-            if (
-                requires_notes
-                and self.is_personalised
-                and (notes is None or (notes.is_empty and not notes.is_deleted))
-            ):
-                raise RefusalError(
-                    "bad_export",
-                    "new versions are not served while the training notes are unavailable; restore the "
-                    "exports, or set `train = false` to serve them without personal parts",
-                )
-            step_number = None if is_withdrawn else round_number
-            started_at = self._context.environment.get_precise_time()
-            fit = self._personal.update_fit(versions, notes, step_number, self.is_personalised)
-            self.fit_duration_s = self._context.environment.get_precise_time() - started_at
-            self._check_columns(versions[SHARED].tensors)
-            return versions, fit
-
-        result = await self.run_trainer(run_fit, is_urgent=True)
-        self._is_fit_withdrawn = False
-        return result
+            await self.run_trainer(partial(self.set_notes, notes))
 
     async def select_experts(self, round_number: int) -> Selection:
         version = await self._model.read_shared()
@@ -190,10 +112,10 @@ class Training:
 
         def run_selection() -> Selection:
             if not self.is_enabled:
-                self._adopt_notes(self.ingestion.loaded)
+                self.set_notes(self.ingestion.loaded)
                 return Selection()
             usage = self.trainer.count_usage(shared)
-            self._check_columns(shared)
+            self.check_columns(shared)
             counts = self.trainer.select_experts(round_number, shared)
             return Selection(
                 {int(expert): int(count) for expert, count in usage.items()},
@@ -206,7 +128,7 @@ class Training:
                 version,
             )
 
-        selection = await self.run_trainer(run_selection, is_training=True)
+        selection = await self.run_trainer(run_selection, self._training_niceness)
         self._used_experts = selection.usage.keys()
         self.reporter.set_used_experts(self._used_experts, is_reported=True)
         return selection
@@ -247,7 +169,7 @@ class Training:
                 self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))
 
         try:
-            await self.run_trainer(run_training, is_training=True)
+            await self.run_trainer(run_training, self._training_niceness)
         finally:
             flush_updates()
 
@@ -278,7 +200,7 @@ class Training:
             return Report()
         await model.wait_until_current(())
         await self._wait_for_used_experts()
-        with self._report_failure():
+        with report_refusal(self._context.link):
             await self.adopt_notes(self.ingestion.loaded)
         bundle = await refresh_bundle()
 
@@ -289,8 +211,8 @@ class Training:
                 self.trainer.personalise_model(closing.round, shared, load_expert)
                 # A custom trainer may have no personal parts until its first fit.
                 with contextlib.suppress(Exception):
-                    self.is_personalised = self._has_exports and bool(self.trainer.export_personal())
-            self._check_columns(shared)
+                    self.is_personalised = self.has_exports and bool(self.trainer.export_personal())
+            self.check_columns(shared)
             if self.reporter.health.used_experts is None:
                 experts = list(map(int, self.trainer.count_usage(shared)))
                 self._loop.call_soon_threadsafe(
@@ -332,31 +254,23 @@ class Training:
         if not self._model.has_all_experts:
             await self._model.wait_for_versions(dict.fromkeys(self._used_experts, 0))
 
-    @contextlib.contextmanager
-    def _report_failure(self) -> Iterator[None]:
-        """On any thread."""
-        try:
-            yield
-        except RefusalError as error:
-            self._loop.call_soon_threadsafe(self._context.link.report_problem, error.code, str(error))
-
     # On the trainer's thread
 
-    def _check_columns(self, shared: Tensors) -> None:
+    def check_columns(self, shared: Tensors) -> None:
         if list_columns := getattr(self.trainer, "list_incompatible_columns", None):
             self._checked_shared = shared
             if (columns := list_columns(shared)) != self._incompatible_columns:
                 self._incompatible_columns = columns
                 self._loop.call_soon_threadsafe(self.reporter.set_incompatible_columns, columns)
 
-    def _adopt_notes(self, notes: LoadedNotes | None) -> None:
+    def set_notes(self, notes: LoadedNotes | None) -> None:
         if notes and notes is not self.adopted:
             notes.train.adopt_notes()
             self.adopted = notes
             # The channel `latest` then fits them.
             self._loop.call_soon_threadsafe(self._model.changed.notify_waiters)
             if self._checked_shared is not None:
-                self._check_columns(self._checked_shared)
+                self.check_columns(self._checked_shared)
 
     def _encode_update(self, update: ExpertUpdate, bases: Snapshot) -> Update:
         codec, expert, delta = self._context.codec, int(update.expert), update.delta

@@ -329,36 +329,19 @@ def _find_remark(suffix: str) -> str:
     return _QUALIFIERS_PATTERN.sub("", suffix, count=1)
 
 
-def _count_crossed_thresholds(value: float, quantity: Quantity) -> int:
-    low_count = sum(value < low for low in quantity.low_thresholds)
-    return low_count + sum(value >= high for high in quantity.high_thresholds)
-
-
 def count_abnormal_levels(cell: Cell) -> int:
     """A value without a unit counts in the plausible unit in which it is least abnormal."""
     quantity = identify_column(cell.column).quantity
     if not quantity or cell.value is None:
         return 0
     units = [Unit()] if cell.unit else [quantity.units[name] for name in quantity.implicit_units]
-    return min(
-        (
-            _count_crossed_thresholds(value, quantity)
-            for unit in units
-            if quantity.is_plausible(value := unit.convert_to_base(cell.value))
-        ),
-        default=0,
-    )
+    values = filter(quantity.is_plausible, [unit.convert_to_base(cell.value) for unit in units])
+    return min(map(quantity.count_thresholds, values), default=0)
 
 
 def is_critical_cell(cell: Cell) -> bool:
     quantity = identify_column(cell.column).quantity
-    if not quantity or cell.value is None:
-        return False
-    return _is_critical(cell.value, quantity)
-
-
-def _is_critical(value: float, quantity: Quantity) -> bool:
-    return not quantity.critical_thresholds[0] <= value < quantity.critical_thresholds[1]
+    return bool(quantity and cell.value is not None and quantity.is_critical(cell.value))
 
 
 def _parse_range(cell: Cell, number: float, suffix: str, quantity: Quantity, unit: Unit | None) -> Cell:
@@ -406,7 +389,7 @@ def _parse_quantity(cell: Cell, number: float, suffix: str, quantity: Quantity, 
             return Cell(column, text, number, "", words, has_assumed_unit=True)
     if not quantity.is_plausible(value):
         return Cell(column, text, problem=IMPLAUSIBLE_VALUE)
-    if not _is_critical(value, quantity) and _has_later_reading(remark, quantity):
+    if not quantity.is_critical(value) and _has_later_reading(remark, quantity):
         return Cell(column, text, problem=UNREADABLE_VALUE)
     return Cell(column, text, value, quantity.base_unit, words, has_assumed_unit=has_assumed_unit)
 
@@ -431,12 +414,10 @@ def _convert_parts(number: float, suffix: str, quantity: Quantity) -> tuple[floa
         part_value = smaller_unit.convert_to_base(_parse_number(part[1], quantity))
         # `37 C 98.6 F` and `70 kg 154 lb` repeat one value.
         is_repeated = smaller_unit != unit and math.isclose(part_value, value, rel_tol=_CONVERSION_TOLERANCE)
-        is_worse = _count_crossed_thresholds(part_value, quantity) > _count_crossed_thresholds(
-            value, quantity
-        )
+        is_worse = quantity.count_thresholds(part_value) > quantity.count_thresholds(value)
         if smaller_unit.factor < unit.factor / 4:
             value += part_value
-        elif is_worse and not (is_repeated or _is_critical(value, quantity)):
+        elif is_worse and not (is_repeated or quantity.is_critical(value)):
             break
         unit, suffix = smaller_unit, suffix[match.end() :]
     return value, suffix

@@ -205,6 +205,13 @@ class MentionReader:
         text = "".join([*parts, text[kept_start:]]).lstrip(" ,;.").rstrip(" ,")
         return Record(text, tuple(cells[column] for column in self._declarations if column in cells))
 
+    def _find_label(self, match: re.Match[str], min_start: int = 0) -> re.Match[str] | None:
+        start = max(match.start() - self._max_label_length, min_start)
+        return self._label_pattern.search(match.string, start, match.start())
+
+    def _get_columns(self, label: re.Match[str]) -> list[str]:
+        return self._targets[(label.lastindex or 0) - 1]
+
     def _apply_declared_unit(self, cell: Cell) -> Cell:
         return parse_cell(self._declarations[cell.column], cell.text) if cell.has_assumed_unit else cell
 
@@ -236,32 +243,24 @@ class MentionReader:
     def _find_flagged_columns(self, text: str) -> Iterator[str]:
         """Yield the column of each severe value with an attached letter, as in `SpO2 78L`."""
         for match in _FLAGGED_VALUE_PATTERN.finditer(text):
-            label = self._label_pattern.search(
-                text, max(match.start() - self._max_label_length, 0), match.start()
-            )
-            if not (label and label.lastindex) or label[0].lower().endswith(" on "):
+            if not (label := self._find_label(match)) or label[0].lower().endswith(" on "):
                 continue
             if (
-                len(name := label[label.lastindex].lower()) > 1
+                len(name := _get_name(label)) > 1
                 and name not in ("o2", "oxygen")
                 and not _FINDING_PATTERN.match(name)
             ):
-                for cell in _parse_values(self._targets[label.lastindex - 1], match[1]):
-                    if is_critical_cell(cell) or (
-                        match[0][-1] in "Tt"
-                        and cell.column not in self._age_columns
-                        and count_abnormal_levels(cell)
-                    ):
+                for cell in _parse_values(self._get_columns(label), match[1]):
+                    is_intubated = match[0][-1] in "Tt" and cell.column not in self._age_columns
+                    if is_critical_cell(cell) or (is_intubated and count_abnormal_levels(cell)):
                         yield cell.column
 
     def _move_trailing_labels(self, match: re.Match[str], unread_columns: list[str] | None) -> str:
         """Rewrite `170 HR, 80 SpO2` as `HR 170, SpO2 80`."""
         text, pairs = match.string, self._trailing_pair_pattern.findall(match[0])
-        start = max(match.start() - self._max_label_length, 0)
-        label = self._label_pattern.search(text, start, match.start())
-        if label and "," not in label[0]:
+        if (label := self._find_label(match)) and "," not in label[0]:
             return match[0]
-        preceding = text[start : match.start()]
+        preceding = _get_preceding(match, self._max_label_length)
         # Without punctuation, the labels may precede their numbers: `temp 100 SpO2 78 tachy`.
         if re.search(r"[^\W\d]\w* \d", match[0]):
             if self._preceding_heading_pattern.search(preceding):
@@ -273,16 +272,13 @@ class MentionReader:
                 return match[0]
         (value, name), *other_pairs = pairs
         is_duration = name.lower() == "hr" and (name != "HR" or text.isupper() or value in _COMMON_DURATIONS)
+        starts_clause = re.search(r"(?:^|[^\w ] ?)$", preceding)
         if not other_pairs and (
             (is_duration and len(value) < 3)
             or min(len(name), len(value)) == 1
             or _FINDING_PATTERN.match(name.lower())
             or not identify_column(name).quantity
-            or (
-                len(value) == 2
-                and not re.search(r"(?:^|[^\w ] ?)$", text[start : match.start()])
-                and not re.match("(?i)s[ap]o2|sats|rr", name)
-            )
+            or (len(value) == 2 and not (starts_clause or re.match("(?i)s[ap]o2|sats|rr", name)))
         ):
             return match[0]
         has_duration = is_duration and (len(value) == 1 or re.search(_DURATION_CUE, preceding))
@@ -307,36 +303,34 @@ class MentionReader:
         if "-" in value or ("." in value and not re.search(r"\.\d", text[start:previous_end])):
             start = max(start, previous_end)
         for label in self._distant_label_pattern.finditer(text, start, match.start()):
-            index = label.lastindex or 0
-            name, preceding = label[index].lower(), text[max(label.start() - 9, 0) : label.start()]
-            if not (
-                len(name) == 1
-                or name in ("sat", "o2", "oxygen")
-                or _FINDING_PATTERN.match(name)
-                or (
-                    _PRESSURE_LABEL_PATTERN.match(name)
-                    and value.isdecimal()
-                    and not _COMPARISON_PATTERN.match(text, label.end(index) + 1, match.start())
-                )
-                or _NEGATION_PATTERN.search(preceding)
-                or (
-                    label[index] != "HR"
-                    and name == "hr"
-                    and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding)
-                )
-                or self._heading_pattern.search(text, label.end(index), match.start())
-            ):
-                targets = self._targets[index - 1]
+            if self._may_announce_value(label, match):
+                targets = self._get_columns(label)
                 columns += [
-                    cell.column
-                    for cell in _parse_compared_values(targets, value, match)
-                    if is_critical_cell(cell)
+                    c.column for c in _parse_compared_values(targets, value, match) if is_critical_cell(c)
                 ]
                 # `temp 405` lacks its decimal point.
-                is_mistyped = re.fullmatch(r"[ :=]*\d{3,4}", text[label.end(index) : match.end()])
+                is_mistyped = re.fullmatch(r"[ :=]*\d{3,4}", text[_get_name_end(label) : match.end()])
                 if is_mistyped and parse_cell(targets[0], value).problem == IMPLAUSIBLE_VALUE:
                     columns.append(targets[0])
         return columns
+
+    def _may_announce_value(self, label: re.Match[str], match: re.Match[str]) -> bool:
+        text, name, end, preceding = (
+            match.string,
+            _get_name(label),
+            _get_name_end(label),
+            _get_preceding(label, 9),
+        )
+        if len(name) == 1 or name in ("sat", "o2", "oxygen") or _FINDING_PATTERN.match(name):
+            return False
+        is_lone_pressure = _PRESSURE_LABEL_PATTERN.match(name) and match["value"].isdecimal()
+        is_hour = name == "hr" and not text.endswith("HR", 0, end)
+        return not (
+            (is_lone_pressure and not _COMPARISON_PATTERN.match(text, end + 1, match.start()))
+            or (is_hour and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding))
+            or _NEGATION_PATTERN.search(preceding)
+            or self._heading_pattern.search(text, end, match.start())
+        )
 
     def _is_preferred(self, mentioned: Cell, current: Cell | None) -> bool:
         if current is None or not current.text:
@@ -349,15 +343,15 @@ class MentionReader:
         """Return where the mention that ends in `match` starts, and its cells."""
         text, value, start = match.string, match["value"], match.start()
         value = re.sub(r"(?<=\d)'?s?/(\d+)'?s?$", r"/\1", value)
-        label = self._label_pattern.search(text, max(min_start, start - self._max_label_length), start)
+        label = self._find_label(match, min_start)
         # Without the label of a pressure, `12/10/57` is a date.
         if match["mean"] and not (label and _PRESSURE_LABEL_PATTERN.match(label[0]) and _has_mean(match)):
             return start, []
         # The flow of `SpO2 on 2L 78%` is no saturation.
         if label and label[0].lower().endswith(" on ") and _FLOW_PATTERN.match(text, start):
             return start, []
-        if label and label.lastindex and self._is_measurement(label, match, min_start, is_plain):
-            columns = self._targets[label.lastindex - 1]
+        if label and self._is_measurement(label, match, min_start, is_plain):
+            columns = self._get_columns(label)
             sign = "-" * (label[0].endswith(" -") and not identify_column(columns[0]).quantity)
             # In `SpO2 78 HR pending`, the next label is no unit.
             if _VITAL_SIGN_LABEL_PATTERN.match(label[0]) and not text.endswith("% ", 0, label.start()):
@@ -365,20 +359,20 @@ class MentionReader:
             if cells := _parse_compared_values(columns, sign + value, match):
                 # In `sbp 120 pain 0`, the label is only the name of a column.
                 is_listed = label[0] == f"{columns[0]} " and 0 < min_start == label.start() - 1
-                is_finding = _FINDING_PATTERN.match(label[label.lastindex].lower()) and not is_listed
-                return label.end(label.lastindex) if is_finding else label.start(), cells
+                is_finding = _FINDING_PATTERN.match(_get_name(label)) and not is_listed
+                return _get_name_end(label) if is_finding else label.start(), cells
         return start, _parse_values(self._by_quantity.get(_identify_value(match), []), value)
 
     def _is_measurement(
         self, label: re.Match[str], match: re.Match[str], min_start: int, is_plain: bool
     ) -> bool:
         """Whether `label` announces the value `match`. The previous mention ends at `min_start`."""
-        text, name, value = match.string, label[label.lastindex or 0].lower(), match["value"]
-        preceding = text[max(label.start() - 9, 0) : label.start()]
+        text, name, value = match.string, _get_name(label), match["value"]
+        preceding = _get_preceding(label, 9)
         following = text[match.end() : match.end() + self._max_label_length].lstrip()
         if _NEGATION_PATTERN.search(preceding) or _COUNT_PATTERN.match(text, match.start()):
             return False
-        has_clause_end = re.search("[.,;|?]", text[label.end(label.lastindex or 0) : label.end()])
+        has_clause_end = re.search("[.,;|?]", text[_get_name_end(label) : label.end()])
         if has_clause_end and not self._is_next_line_value(label, match, min_start):
             return False
         match name:
@@ -402,7 +396,7 @@ class MentionReader:
 
     def _is_next_line_value(self, label: re.Match[str], match: re.Match[str], min_start: int) -> bool:
         """`HR. 170` is a measurement, unlike `took her pulse. 3 children` and `high BP, 45, male`."""
-        text, name = match.string, label[label.lastindex or 0].lower()
+        text, name = match.string, _get_name(label)
         preceding = text[max(min_start, label.start() - self._max_label_length) : label.start()]
         is_prose = "," in label[0] or not _VITAL_SIGN_LABEL_PATTERN.match(label[0])
         is_two_digits = is_prose and bool(re.fullmatch(r"\d\d?", match["value"]))
@@ -421,6 +415,18 @@ class MentionReader:
         )
 
 
+def _get_name(label: re.Match[str]) -> str:
+    return label[label.lastindex or 0].lower()
+
+
+def _get_name_end(label: re.Match[str]) -> int:
+    return label.end(label.lastindex or 0)
+
+
+def _get_preceding(match: re.Match[str], length: int) -> str:
+    return match.string[max(match.start() - length, 0) : match.start()]
+
+
 def _is_prose_pair(value: str, name: str) -> bool:
     """`7/10 pain` is a finding, and `28% O2` the oxygen that is given."""
     is_supplied = name.lower() in ("o2", "oxygen") and re.fullmatch(r"(?:[2-5]\d|60|100) ?%", value)
@@ -429,7 +435,7 @@ def _is_prose_pair(value: str, name: str) -> bool:
 
 def _is_duration(label: re.Match[str], value: str) -> bool:
     """`2 hr 30` and `GTT 2 hr 160` are durations, and `vomited x2 HR 170` is none."""
-    preceding = label.string[max(label.start() - 20, 0) : label.start()]
+    preceding = _get_preceding(label, 20)
     if not re.search(r"(?<![\d/.])\d $", preceding):
         return False
     if "min" in value.lower() and "/" not in value:
@@ -482,7 +488,7 @@ def _is_pressure_pair(match: re.Match[str]) -> bool:
     return bool(
         pair
         and int(pair[1]) > int(pair[2])
-        and not match.string[max(match.start() - 2, 0) : match.start()].strip().isalpha()
+        and not _get_preceding(match, 2).strip().isalpha()
         and _VALUE_END_PATTERN.match(match.string, match.end())
     )
 

@@ -4,7 +4,7 @@ import functools
 import math
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final, NamedTuple
 
 
@@ -52,6 +52,15 @@ class Quantity:
 
     def is_plausible(self, value: float) -> bool:
         return self.plausible_range[0] <= value <= self.plausible_range[1]
+
+    def is_critical(self, value: float) -> bool:
+        return not self.critical_thresholds[0] <= value < self.critical_thresholds[1]
+
+    def count_thresholds(self, value: float) -> int:
+        """Return how many clinical cut-offs `value` has passed."""
+        return sum(value < low for low in self.low_thresholds) + sum(
+            value >= high for high in self.high_thresholds
+        )
 
     def get_unit_name(self, unit: Unit | None) -> str:
         return next((name for name, candidate in self.units.items() if candidate == unit), "")
@@ -137,14 +146,7 @@ DIASTOLIC: Final = Quantity(
     (0, 300),
 )
 # Both pressures in one cell. Its value is the systolic one.
-BLOOD_PRESSURE: Final = Quantity(
-    "n?i?bp|b/p|blood ?pressure",
-    _PRESSURE_UNITS,
-    SYSTOLIC.plausible_range,
-    low_thresholds=SYSTOLIC.low_thresholds,
-    high_thresholds=SYSTOLIC.high_thresholds,
-    critical_thresholds=SYSTOLIC.critical_thresholds,
-)
+BLOOD_PRESSURE: Final = replace(SYSTOLIC, names="n?i?bp|b/p|blood ?pressure")
 # De-identified exports write an age over 89 as up to 300.
 AGE: Final = Quantity("aged?", TIME_UNITS, (0, 320), low_thresholds=(29 * _DAY, 0.25, 1, 3, 12))
 # Some exports code an unrated pain as 13.

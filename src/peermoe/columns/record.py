@@ -51,6 +51,14 @@ def get_text(note: Note) -> str:
     return note if isinstance(note, str) else note.text
 
 
+def is_empty_text(note: Note) -> bool:
+    if isinstance(note, str):
+        # `format_note` writes a column without a value as its name and a space.
+        text, *fields = note.split(SEPARATOR)
+        return not any(map(str.isalnum, text)) and all(field.endswith(" ") for field in fields)
+    return is_empty_text(note.text) and not any(cell.text for cell in note.cells)
+
+
 def count_characters(note: Note) -> int:
     if isinstance(note, str):
         return len(note)

@@ -70,10 +70,10 @@ class CoordinatorApi:
         self._service = service
         self._monitor = Monitor(service)
         mirror = service.ledger.mirror
-        self.recorder = HistoryRecorder(self._monitor, service.config.state_directory)
+        self.recorder = HistoryRecorder(service, service.config.state_directory)
         mirror.history, mirror.own_link = self.recorder.history, create_link(service.config.api)
         service.archive.on_records = self.recorder.queue_records
-        self.dashboard = Dashboard(self._monitor, self.recorder, mirror)
+        self.dashboard = Dashboard(service, self._monitor, self.recorder)
         self.tokens = LedgerTokenStore(service)
         self.server = ApiServer(service.config, service.endpoint, self._get_metrics, self.tokens)
         self.server.application.add_routes(
@@ -128,7 +128,7 @@ class CoordinatorApi:
             metrics["token_wait_seconds"] = metrics.pop("token_wait_s")
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
             metrics["catching_up_witness_count"] = len(status.catching_up_witnesses)
-            metrics["problems_total"] = self._service.get_core().view.problem_count
+            metrics["problems_total"] = self._service.get_view().problem_count
             self.recorder.update_history()
             metrics |= self.recorder.history.compute_metrics()
         if self._service.results:
@@ -199,7 +199,7 @@ class CoordinatorApi:
         ledger = self._service.ledger
         if ledger.loss_gate.is_blocking and not ledger.find_leader():
             loss = ledger.loss_gate.accept_loss()
-        elif unaccepted := self._service.get_core().view.state.losses.unaccepted:
+        elif unaccepted := self._service.get_view().state.losses.unaccepted:
             loss = unaccepted
             send_operator_event(self._service, request, events.EnrolmentDecided([LossAccepted()]))
             await self._service.wait_for_commit()

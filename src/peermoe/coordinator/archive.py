@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import sqlite3
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Sequence
@@ -16,11 +17,11 @@ from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.batch import Batch, replay_batches
+from peermoe.ledger.delta_history import History, create_incomplete_error, list_lookup_keys
 from peermoe.ledger.delta_history import NumberedRecords as NumberedRecords
-from peermoe.ledger.delta_history import list_lookup_keys
 from peermoe.ledger.log import LOG_SCHEMA, SCRUB_PERIOD_S, BatchLog, check_log_tail
 from peermoe.ledger.models import get_founding_record
-from peermoe.ledger.records import ContributionSaved, EpochStarted, Record, VersionCommitted
+from peermoe.ledger.records import EpochStarted, Record
 from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.ledger.stored_copy import ARCHIVE_NAME
 from peermoe.runtime.tasks import Signal, TaskOwner, discard_futures
@@ -30,6 +31,8 @@ from peermoe.storage.database import DATABASE_ERRORS, is_corruption, rename_corr
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+# The arguments of `Archive.add_batch`.
+ArchiveEntry = tuple[Batch, NumberedRecords, bool]
 
 _SCHEMA = (
     f"{LOG_SCHEMA[0]}; {save_index.VERSION_1_SCHEMA}; CREATE TABLE network (genesis_hash BLOB)",
@@ -39,11 +42,13 @@ _SCHEMA = (
 )
 WRITE_PERIOD_S = 0.5
 _FLUSH_TIMEOUT_S = 5.0
+# The worker holds the GIL while it indexes, so a write waits this many periods at most for a burst to end.
+_MAX_DEFERRAL_COUNT, _MIN_BURST_RECORD_COUNT = 10, 100
 _CACHED_BATCH_COUNT = 32
 _UNLIMITED_BYTES = 1 << 62
 
 
-class Archive:
+class Archive(History):
     def __init__(
         self, directory: Path, genesis: Batch, tasks: TaskOwner, environment: Environment = HOST_ENVIRONMENT
     ) -> None:
@@ -65,19 +70,18 @@ class Archive:
         if stored != replay_batches([genesis]).genesis:
             raise InputError(f"{self._path} belongs to another network than the configured genesis file")
         self._worker = environment.create_worker("archive")
-        # Called with each batch as soon as this node knows that it is committed.
-        self.on_batch: Callable[[Batch], None] = lambda _: None
+        # Called with each batch's records as soon as this node knows that they are committed.
         self.on_records: Callable[[NumberedRecords], None] = lambda _: None
         # Why the last write failed; empty once one succeeds.
         self.disk_fault = ""
         # Whether the running write has exceeded `OPERATION_TIMEOUT_S`.
         self._is_hung = False
         self._changed = Signal()
-        self._unwritten: list[tuple[Batch, NumberedRecords, bool]] = []
+        self._unwritten: list[ArchiveEntry] = []
         # By batch index and lookup key. After an outage, the whole fleet repeats its declarations at once.
         self._unwritten_saves: dict[int, dict[str, list[tuple[int, Record]]]] = {}
         # The entries of the last write, until the next attempt.
-        self._last_written: list[tuple[Batch, NumberedRecords, bool]] = []
+        self._last_written: list[ArchiveEntry] = []
         # Set from the detection of damage until the database is replaced.
         self._corruption: Exception | None = None
         # A lookup on the event loop cannot write, so the worker repeats it to repair the damage.
@@ -109,15 +113,10 @@ class Archive:
         return self.first_index
 
     @property
-    def is_empty(self) -> bool:
-        return not (self._tail or self._unwritten)
-
-    @property
     def has_history(self) -> bool:
         return not self._has_unrecorded_gap() and self.first_index == 1
 
-    def add_batch(self, batch: Batch, records: NumberedRecords, *, starts_at_snapshot: bool = False) -> None:
-        self.on_batch(batch)
+    def add_batch(self, batch: Batch, records: NumberedRecords, starts_at_snapshot: bool = False) -> None:
         self.on_records(records)
         self._unwritten.append((batch, records, starts_at_snapshot))
         if starts_at_snapshot:
@@ -143,26 +142,10 @@ class Archive:
         if records := self._list_recent_records(after_sequence, max_bytes):
             return records
         if not self._tail:
-            raise _create_incomplete_error()
+            raise create_incomplete_error()
         return await self._read_database(lambda: self._read_records(after_sequence, max_bytes))
 
-    def lookup_identity(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
-        found, is_complete = self._find_records(key, max_sequence)
-        for sequence, record in found:
-            assert isinstance(record, ContributionSaved)
-            return sequence, record
-        if not is_complete:
-            raise _create_incomplete_error()
-        return None
-
-    def list_records(self, key: str, max_sequence: int) -> NumberedRecords:
-        found, is_complete = self._find_records(key, max_sequence)
-        if not is_complete:
-            raise _create_incomplete_error()
-        return found
-
-    def _find_records(self, key: str, max_sequence: int) -> tuple[NumberedRecords, bool]:
-        """Return the records with `key`, and whether those are all up to `max_sequence`."""
+    def find_records(self, key: str, max_sequence: int) -> tuple[NumberedRecords, bool]:
         # Read before the query, so that a concurrent write cannot make an absence look certain.
         is_complete = self.has_history and bool(self._tail) and self._tail[-1].last_sequence >= max_sequence
         found: dict[int, Record] = {}
@@ -221,7 +204,7 @@ class Archive:
     async def _run_transaction(self, operation: Callable[[], T]) -> T:
         def run_operation() -> T:
             if self._corruption:
-                raise _create_incomplete_error()
+                raise create_incomplete_error()
             try:
                 try:
                     return self._log.run_transaction(operation)
@@ -231,7 +214,7 @@ class Archive:
                 if not is_corruption(error, self._path):
                     raise _create_write_error(error) from error
                 self._corruption = error
-                raise _create_incomplete_error() from error
+                raise create_incomplete_error() from error
 
         return await self._worker.run_function(run_operation)
 
@@ -243,7 +226,7 @@ class Archive:
     def _read_batches(self, index: int, max_bytes: int, is_backward: bool) -> list[Batch]:
         batches = self._log.read_batches(index, max_bytes, is_backward=is_backward)
         if index < (first_index := self._log.get_first_index()) or not batches:
-            raise _create_incomplete_error()
+            raise create_incomplete_error()
         return [batch for batch in batches if batch.index >= first_index]
 
     def _read_records(self, after_sequence: int, max_bytes: int) -> list[tuple[int, Record]]:
@@ -253,12 +236,16 @@ class Archive:
         if not records and self._log.get_first_index() == 1:
             raise sqlite3.DatabaseError(f"the records after sequence {after_sequence} have been lost")
         if not records:
-            raise _create_incomplete_error()
+            raise create_incomplete_error()
         return records
 
     async def _write_periodically(self) -> None:
         while True:
-            await asyncio.sleep(WRITE_PERIOD_S)
+            for _ in range(_MAX_DEFERRAL_COUNT):
+                sequence = self._tail[-1].last_sequence if self._tail else math.inf
+                await asyncio.sleep(WRITE_PERIOD_S)
+                if not self._tail or self._tail[-1].last_sequence < sequence + _MIN_BURST_RECORD_COUNT:
+                    break
             timer = Timer(OPERATION_TIMEOUT_S, self._record_hang)
             try:
                 await self._write_batches()
@@ -329,7 +316,7 @@ class Archive:
         self._database.execute("PRAGMA shrink_memory")
         _read_indexed_records(self._database, key, self._row_counts, deque())
 
-    def _store_batches(self, entries: list[tuple[Batch, NumberedRecords, bool]]) -> Counter[int]:
+    def _store_batches(self, entries: list[ArchiveEntry]) -> Counter[int]:
         for batch, _, starts_at_snapshot in entries:
             if not self._log.extend_chain([batch], starts_at_snapshot=starts_at_snapshot):
                 raise sqlite3.DatabaseError(f"committed batch {batch.index} does not extend the stored chain")
@@ -343,33 +330,25 @@ def _index_batches(database: sqlite3.Connection, batches: Sequence[Batch]) -> Co
 
 
 def _check_content(database: sqlite3.Connection) -> None:
-    """Verify the tail, and complete the migration to format 4."""
+    """Verify the tail, and complete the index of an earlier release. A repeated entry changes no lookup."""
     check_log_tail(database)
     log = BatchLog(database)
+    is_indexed = not database.execute("PRAGMA table_info(unindexed_history)").fetchall()
 
     def index_history() -> None:
         index = 1
         while batches := log.read_batches(index, PAGE_BYTES):
             _index_batches(database, batches)
             index = batches[-1].index + 1
-        database.execute("DROP TABLE unindexed_history")
+            # Release 0.2.0 indexed everything but the digests of the versions of 0.1.0.
+            records = chain.from_iterable(map(Batch.decode_records, batches if is_indexed else ()))
+            if any(isinstance(record, EpochStarted) and record.protocol_version for _, record in records):
+                break
+        database.execute("DROP TABLE IF EXISTS unindexed_history")
+        database.execute("CREATE TABLE IF NOT EXISTS indexed_digests (unused INTEGER)")
 
-    if database.execute("PRAGMA table_info(unindexed_history)").fetchall():
+    if not (is_indexed and database.execute("PRAGMA table_info(indexed_digests)").fetchall()):
         log.run_transaction(index_history)
-    if not database.execute("PRAGMA table_info(indexed_digests)").fetchall():
-        log.run_transaction(lambda: _index_legacy_digests(database, log))
-
-
-def _index_legacy_digests(database: sqlite3.Connection, log: BatchLog) -> None:
-    """Release 0.2.0 indexed the versions of 0.1.0 only by number. A repeated entry changes no lookup."""
-    index = 1
-    while batches := log.read_batches(index, PAGE_BYTES):
-        records = list(chain.from_iterable(map(Batch.decode_records, batches)))
-        save_index.index_saves(database, (pair for pair in records if isinstance(pair[1], VersionCommitted)))
-        if any(isinstance(record, EpochStarted) and record.protocol_version for _, record in records):
-            break
-        index = batches[-1].index + 1
-    database.execute("CREATE TABLE indexed_digests (unused INTEGER)")
 
 
 def _map_records(records: NumberedRecords) -> dict[str, list[tuple[int, Record]]]:
@@ -388,7 +367,7 @@ def _read_indexed_records(
         records = next((records for records in recent_records if sequence in records), None)
         if records is None:
             if not (batch := BatchLog(database).find_batch_after(sequence - 1)):
-                raise _create_incomplete_error()
+                raise create_incomplete_error()
             recent_records.append(records := dict(batch.decode_records()))
         if key in list_lookup_keys(records[sequence]):
             found[sequence] = records[sequence]
@@ -401,7 +380,3 @@ def _create_write_error(error: Exception) -> RefusalError:
 
 def _create_hang_error() -> RefusalError:
     return _create_write_error(TimeoutError(f"the disk has not answered for {OPERATION_TIMEOUT_S:g} s"))
-
-
-def _create_incomplete_error() -> RefusalError:
-    return RefusalError("catching_up", "the coordinator is still copying this part of the ledger's history")

@@ -21,9 +21,7 @@ def read_attribution(request: web.Request) -> tuple[str, str]:
 
 
 def send_operator_event(
-    service: CoordinatorService,
-    request: web.Request,
-    event: events.OperatorEvent | events.RevocationRequested,
+    service: CoordinatorService, request: web.Request, event: events.OperatorEvent
 ) -> list[events.Effect]:
     return service.get_core().send_event(events.Attributed(event, *read_attribution(request)))
 

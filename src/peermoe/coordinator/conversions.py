@@ -1,6 +1,7 @@
 """Asks clinics to convert heads for another model, in the background of the request that needs them."""
 
 import asyncio
+from typing import Self
 
 from peermoe.coordinator.core.events import RequestConversions
 from peermoe.coordinator.service import CoordinatorService
@@ -13,8 +14,6 @@ _MAX_CLINIC_COUNT = 8
 
 
 class ConversionCalls(TaskOwner):
-    """The caller cancels its tasks when the request ends."""
-
     def __init__(self, service: CoordinatorService) -> None:
         super().__init__()
         self.results: list[Conversion] = []
@@ -22,6 +21,12 @@ class ConversionCalls(TaskOwner):
         self._versions: list[tuple[int, int]] = []
         # For `_versions`: each asked clinic's call, which returns why it has failed.
         self._calls: dict[str, asyncio.Task[str]] = {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.cancel_tasks()
 
     def handle_request(self, request: RequestConversions) -> None:
         """Ask two clinics, and a further one for each failure or disagreement. Raises RefusalError."""
@@ -40,9 +45,9 @@ class ConversionCalls(TaskOwner):
             self._calls[name] = self.start_task(self._call_clinic(name, request.call))
 
     async def _call_clinic(self, name: str, call: ConvertVersions) -> str:
-        if (connection := self._service.get_connections().get(name)) is None:
-            return f"{name} is disconnected"
         try:
+            if (connection := self._service.get_sessions().connections.get(name)) is None:
+                return f"{name} is disconnected"
             answer = await connection.call_peer(call, Conversions)
         except (OSError, RefusalError) as error:
             return f"{name}: {str(error)[:200] or 'no answer'}"

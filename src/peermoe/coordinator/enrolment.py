@@ -73,10 +73,7 @@ class _ServiceLedger:
         self._service = service
 
     def get_state(self) -> LedgerState | None:
-        try:
-            return self._service.get_core().view.state
-        except RefusalError:
-            return None
+        return self._service.get_view().state if self._service.is_active else None
 
     def get_known_state(self) -> LedgerState:
         return self._service.ledger.get_known_state()
@@ -241,15 +238,15 @@ class EnrolmentListener:
             contextlib.closing(stream),
             self._connections.track_connection(host),
         ):
-            key = self._find_member_key(stream.get_transport_info()["ssl_object"])
+            key = self._find_member_key(stream.socket)
             if key:
                 self._commands.charge_handshake(key, Source(host, stream.is_http))
             try:
                 async with limit_running_time(REPLY_TIMEOUT_S if key else HTTP_TIMEOUT_S):
                     await serve_protocol(stream, runner.server())
             finally:
-                if key:
-                    self._commands.charge_bytes(key, max(stream.count_bytes() - HANDSHAKE_BYTES, 0))
+                if key and stream.meter:
+                    self._commands.charge_bytes(key, max(stream.meter.final_bytes - HANDSHAKE_BYTES, 0))
 
     def _find_member_key(self, session: ssl.SSLSocket | None) -> str | None:
         """A client without a certificate, or with a revoked one, costs enrolled nodes nothing."""

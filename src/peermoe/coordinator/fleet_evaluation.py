@@ -1,55 +1,76 @@
 """Has every clinic score a release on its own test notes, and collects the counts."""
 
 import asyncio
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from typing import Final, TypeVar
 
-from peermoe.coordinator.core.views import CoreView
 from peermoe.coordinator.release_gate import list_regressions
+from peermoe.coordinator.service import CoordinatorService
 from peermoe.errors import RefusalError
 from peermoe.model.evaluation import OutcomeCounts, PairedCounts, sum_outcomes
-from peermoe.protocol.control import CompareRelease, EvaluateRelease
+from peermoe.protocol.control import CheckModel, CompareRelease, EvaluateRelease
 from peermoe.protocol.reports import FleetEvaluation, ReleaseScore
-from peermoe.transport.connection import Connection
 
 _MAX_LISTED_COUNT: Final = 10
 
-CountsT = TypeVar("CountsT", OutcomeCounts, PairedCounts)
+T = TypeVar("T")
+
+
+async def call_clinics(
+    service: CoordinatorService,
+    names: Iterable[str],
+    request: EvaluateRelease | CheckModel,
+    answer_type: type[T],
+    timeout_s: float,
+) -> tuple[dict[str, T], dict[str, RefusalError | str]]:
+    """Return the answers by clinic, and each other clinic's refusal or the reason for its absence."""
+    connections = dict(service.get_sessions().connections)
+    answers, failures = dict[str, T](), dict[str, RefusalError | str]()
+    # A clinic that imports a new model's libraries holds the GIL, and answers no probe meanwhile.
+    is_watched = not isinstance(request, CheckModel)
+
+    async def call_clinic(name: str) -> None:
+        if name not in connections:
+            failures[name] = "disconnected"
+            return
+        try:
+            async with asyncio.timeout(timeout_s) as timeout:
+                answers[name] = await connections[name].call_peer(request, answer_type, is_watched=is_watched)
+        except RefusalError as error:
+            failures[name] = error
+        except OSError:
+            failures[name] = "timeout" if timeout.expired() else "unresponsive"
+
+    await asyncio.gather(*map(call_clinic, sorted(names)))
+    return dict(sorted(answers.items())), dict(sorted(failures.items()))
 
 
 async def evaluate_fleet(
-    view: CoreView, connections: Mapping[str, Connection], request: EvaluateRelease, timeout_s: float
+    service: CoordinatorService, request: EvaluateRelease, timeout_s: float
 ) -> FleetEvaluation:
-    names = view.state.list_enrolled_clinics()
-    counts, absences = await _collect_counts(names, connections, request, OutcomeCounts, timeout_s)
+    names = service.get_view().state.list_enrolled_clinics()
+    counts, failures = await call_clinics(service, names, request, OutcomeCounts, timeout_s)
     return FleetEvaluation(
         release=request.release,
         total=_compute_score(sum_outcomes(counts.values())),
         clinics={name: _compute_score(item) for name, item in counts.items()},
-        absent_clinics=absences,
+        absent_clinics=_describe_failures(failures),
     )
 
 
 async def compare_releases(
-    view: CoreView,
-    connections: Mapping[str, Connection],
-    release: str,
-    clinics: Collection[str] | None,
-    timeout_s: float,
+    service: CoordinatorService, release: str, clinics: Collection[str] | None, timeout_s: float
 ) -> dict[str, str]:
     """Raise RefusalError if `release` is worse than the approved ones of `clinics`, or by default of all.
 
     Return why some of them have not compared it.
     """
-    view.check_release(release)
-    state = view.state
-    names = [
-        name
-        for name in state.list_clinics().intersection(clinics or state.joined_sequences)
-        if state.promotions.needs_comparison(name, release)
-    ]
+    state = service.get_view().state
+    state.releases.get_release(release)
+    names = state.list_clinics().intersection(clinics or state.joined_sequences)
+    names = {name for name in names if state.promotions.needs_comparison(name, release)}
     request = CompareRelease(release, state.genesis.model.list_urgent_indices())
-    counts, absences = await _collect_counts(names, connections, request, PairedCounts, timeout_s)
+    counts, failures = await call_clinics(service, names, request, PairedCounts, timeout_s)
     if regressions := list_regressions(counts):
         unlisted_count = len(regressions[_MAX_LISTED_COUNT:])
         raise RefusalError(
@@ -58,33 +79,11 @@ async def compare_releases(
             + (f"; and {unlisted_count} more" if unlisted_count else "")
             + ". --force promotes it nevertheless",
         )
-    return absences
+    return _describe_failures(failures)
 
 
-async def _collect_counts(
-    names: Iterable[str],
-    connections: Mapping[str, Connection],
-    request: EvaluateRelease,
-    counts_type: type[CountsT],
-    timeout_s: float,
-) -> tuple[dict[str, CountsT], dict[str, str]]:
-    """Return the clinics' counts, and the reasons for the others' absence."""
-    counts, absences = {}, {}
-
-    async def call_clinic(name: str) -> None:
-        if name not in connections:
-            absences[name] = "disconnected"
-            return
-        try:
-            async with asyncio.timeout(timeout_s) as timeout:
-                counts[name] = await connections[name].call_peer(request, counts_type)
-        except RefusalError as error:
-            absences[name] = error.code[:40]
-        except OSError:
-            absences[name] = "timeout" if timeout.expired() else "unresponsive"
-
-    await asyncio.gather(*map(call_clinic, sorted(names)))
-    return dict(sorted(counts.items())), dict(sorted(absences.items()))
+def _describe_failures(failures: dict[str, RefusalError | str]) -> dict[str, str]:
+    return {name: item if isinstance(item, str) else item.code[:40] for name, item in failures.items()}
 
 
 def _compute_score(counts: OutcomeCounts) -> ReleaseScore:

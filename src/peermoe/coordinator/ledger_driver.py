@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from peermoe.coordinator.archive import Archive, NumberedRecords
+from peermoe.coordinator.archive import Archive, ArchiveEntry
 from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.loss_gate import LossGate
 from peermoe.coordinator.replica import Replica
@@ -20,7 +20,6 @@ from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import FencedError, RefusalError
 from peermoe.ledger.batch import (
     BATCH_OVERHEAD_BYTES,
-    Batch,
     compress_content,
     count_batch_bytes,
     encode_payload,
@@ -83,7 +82,7 @@ def _is_same_append(sent: WitnessRequest, due: WitnessRequest) -> bool:
     return sent.batches[0] is due.batches[0] and not due.starts_at_snapshot
 
 
-def _list_revoked_clinic_keys(entries: list[tuple[Batch, NumberedRecords, bool]]) -> set[str]:
+def _list_revoked_clinic_keys(entries: list[ArchiveEntry]) -> set[str]:
     revocations = (item for _, records, _ in entries for _, item in records if isinstance(item, NodeRevoked))
     return {key for record in revocations if record.role == "clinic" for key in record.keys}
 
@@ -129,8 +128,8 @@ class LedgerDriver:
         self.work_stall = WorkStall()
         self._get_time, self._get_wall_time = get_time, get_wall_time
         self._min_tail_bytes = min_tail_bytes
-        # Batches of the log that are not yet known to be committed, with the arguments for the archive.
-        self._unarchived: list[tuple[Batch, NumberedRecords, bool]] = []
+        # Batches of the log that are not yet known to be committed.
+        self._unarchived: list[ArchiveEntry] = []
         self._votes = LeaseVotes(lambda: self.membership)
         self._terms: RenewLease | None = None
         self.has_followed = False
@@ -266,7 +265,7 @@ class LedgerDriver:
         }
 
     def describe_version_mismatch(self) -> str:
-        if not (versions := sorted(self._endpoint.map_version_mismatches().items())):
+        if not (versions := sorted(self._endpoint.version_mismatches.items())):
             return ""
         nodes = [f"{name} has {version}" for name, version in versions[:_MAX_LISTED_COUNT]]
         if unlisted := versions[_MAX_LISTED_COUNT:]:
@@ -479,8 +478,9 @@ class LedgerDriver:
         if self._votes.find_leader():
             self.loss_gate.loss = None
 
-    async def wait_until_fenced(self) -> None:
+    async def raise_when_fenced(self) -> None:
         await self.changed.wait_until(self._is_fenced)
+        raise FencedError("another coordinator took over")
 
     def renew_lease(self, terms: RenewLease) -> None:
         if terms != self._terms:
@@ -504,9 +504,11 @@ class LedgerDriver:
         """
         replication = self._machine
         assert isinstance(replication, Replication)
-        numbered = list(enumerate(records, state.sequence - len(records) + 1))
+        assert replication.last_sequence + len(records) == state.sequence, "the ledger would have a gap"
+        numbered = list(enumerate(records, replication.last_sequence + 1))
         replication.membership = state.membership
-        batch = self._append_batch(replication, encode_payload(records), state.sequence)
+        batch = replication.append_batch(encode_payload(records), state.sequence)
+        self.changed.notify_waiters()
         self._unarchived.append((batch, numbered, False))
         # The ledger is idle while the clinics train, so a snapshot follows the opening of a round.
         is_due = self._is_tail_long() and any(isinstance(record, RoundOpened) for record in records)
@@ -516,21 +518,18 @@ class LedgerDriver:
         if replication.committed_index < batch.index:
             raise FencedError(f"another coordinator took over from epoch {replication.epoch}")
         while self._unarchived and self._unarchived[0][0].index <= batch.index:
-            earlier, earlier_records, starts_at_snapshot = self._unarchived.pop(0)
-            self._archive.add_batch(earlier, earlier_records, starts_at_snapshot=starts_at_snapshot)
+            self._archive.add_batch(*self._unarchived.pop(0))
         if snapshot_content and self._fits_in_round(payload := compress_content(snapshot_content)):
             # Nothing waits for it; it is known to be committed once the next batch is.
-            self._unarchived = [
-                (self._append_batch(replication, payload, batch.last_sequence, True), (), False)
-            ]
+            snapshot = replication.append_batch(payload, batch.last_sequence, is_snapshot=True)
+            self._unarchived = [(snapshot, (), False)]
+            self.changed.notify_waiters()
             self._tail_bytes, self._snapshot_bytes = 0, len(payload)
 
     def _fits_in_round(self, snapshot: bytes) -> bool:
         """Every later commit would wait behind the copies of a larger snapshot."""
-        limiter, byte_count = (
-            self._endpoint.link.limiter,
-            len(snapshot) * (len(self._witnesses) + self.standby_count),
-        )
+        limiter = self._endpoint.link.limiter
+        byte_count = len(snapshot) * (len(self._witnesses) + self.standby_count)
         if limiter and byte_count > _MAX_SNAPSHOT_SHARE * limiter.grant_bytes:
             logger.warning(
                 "the ledger's snapshot is postponed: its copies take %d bytes, and a round has %d; deleting "
@@ -635,12 +634,6 @@ class LedgerDriver:
         if not connection.closed.done():
             call = connection.start_call(request, is_watched=False)
             call.add_done_callback(lambda _: discard_futures([call]))
-
-    def _append_batch(
-        self, replication: Replication, payload: bytes, last_sequence: int, is_snapshot: bool = False
-    ) -> Batch:
-        self.changed.notify_waiters()
-        return replication.append_batch(payload, last_sequence, is_snapshot=is_snapshot)
 
     def _set_machine(self, machine: Recovery | Replication | None) -> None:
         self._machine = machine

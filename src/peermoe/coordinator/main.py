@@ -20,11 +20,16 @@ from peermoe.runtime.tasks import TaskOwner
 # A round allocates many objects without cycles, and frees them at its close. Scanning them earlier stalls it.
 _MIN_YOUNG_COUNT, _MAX_YOUNG_COUNT = 20_000, 1_000_000
 _COLLECTIONS_PER_FULL = 10
+# With more new connections in a poll, the fleet is reconnecting, which a collection would only delay.
+_MIN_RECONNECTION_COUNT = 50
 
 
 async def _collect_between_rounds(service: CoordinatorService) -> None:
     while True:
+        connection_count = len(service.endpoint.connections)
         await asyncio.sleep(POLL_S)
+        if len(service.endpoint.connections) > connection_count + _MIN_RECONNECTION_COUNT:
+            continue
         young_count, _, collection_count = gc.get_count()
         if young_count > _MIN_YOUNG_COUNT and not service.progress.is_round_unserved:
             gc.collect(2 if collection_count >= _COLLECTIONS_PER_FULL else 1)

@@ -1,10 +1,9 @@
 """Describes the running coordinator for its API and its dashboard."""
 
 import asyncio
-import contextlib
-from collections.abc import Iterable, Set
+import math
+from collections.abc import Iterable
 
-from peermoe.coordinator.archive import NumberedRecords
 from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.coordinator.witness_addition import list_ready_witnesses
@@ -13,71 +12,34 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.losses import describe_loss
 from peermoe.ledger.privacy_budget import get_spent_epsilon
 from peermoe.model.layout import ModelLayout
-from peermoe.protocol.control import Health
-from peermoe.protocol.reports import ClinicView, CohortView, FleetView, RoundResult, Status
+from peermoe.protocol.reports import ClinicView, CohortView, FleetView, Status
 from peermoe.transport.frames import PROTOCOL_VERSION
 
-_BYTES_MAX_AGE_S_PER_CONNECTION = 0.001
-_PAGE_BYTES = 256 << 10
+# Between rounds, and while a round needs the event loop.
+_BYTES_MAX_AGE_S_PER_CONNECTION, _BUSY_BYTES_MAX_AGE_S_PER_CONNECTION = 0.001, 0.005
 _MAX_DESTROYED_COUNT = 10
 
 
 class Monitor:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
-        self._server_bytes, self._server_bytes_valid_until = 0, 0.0
+        self._server_bytes, self._read_at = 0, -math.inf
 
     def _read_server_bytes(self) -> int:
         """A reading takes a system call per connection, so frequent polls share one."""
-        if (now := asyncio.get_running_loop().time()) >= self._server_bytes_valid_until:
-            max_age_s = _BYTES_MAX_AGE_S_PER_CONNECTION * len(self._service.endpoint.connections)
-            self._server_bytes, self._server_bytes_valid_until = (
-                self._service.meter.count_bytes(),
-                now + max_age_s,
-            )
+        service, now = self._service, asyncio.get_running_loop().time()
+        is_busy = service.progress.is_round_unserved
+        max_age_s = _BUSY_BYTES_MAX_AGE_S_PER_CONNECTION if is_busy else _BYTES_MAX_AGE_S_PER_CONNECTION
+        if now - self._read_at >= max_age_s * len(service.endpoint.connections):
+            self._server_bytes, self._read_at = service.meter.count_bytes(), now
         return self._server_bytes
-
-    def is_active(self) -> bool:
-        with contextlib.suppress(RefusalError):
-            return bool(self._service.get_core())
-        return False
-
-    def is_round_unserved(self) -> bool:
-        return self._service.progress.is_round_unserved
-
-    def list_results(self) -> Iterable[RoundResult]:
-        return self._service.results
-
-    def list_health(self) -> dict[str, Health | None]:
-        return self._service.get_core().view.list_health()
-
-    def count_lineage_users(self) -> dict[int, int]:
-        return self._service.get_core().view.count_lineage_users()
-
-    def map_used_experts(self) -> dict[str, Set[int]]:
-        return self._service.get_core().view.map_used_experts()
-
-    def map_absences(self) -> dict[str, float]:
-        return self._service.get_core().view.map_absences()
-
-    async def read_records(self, after_sequence: int) -> NumberedRecords:
-        return await self._service.archive.read_records(after_sequence, _PAGE_BYTES)
-
-    def poll_witnesses(self) -> None:
-        self._service.poll_witnesses()
-
-    def notify_standbys(self) -> None:
-        self._service.ledger.changed.notify_waiters()
-
-    def has_taken_over(self) -> bool:
-        return self._service.ledger.has_followed
 
     def list_absent_witnesses(self) -> set[str]:
         """A frozen witness stays connected, but leaves a call unanswered or is as silent as its clinic."""
         ledger, now = self._service.ledger, asyncio.get_running_loop().time()
         absent = set(ledger.membership.names) - ledger.connections.keys()
-        with contextlib.suppress(RefusalError):
-            for name, absent_since in self._service.get_core().view.map_absent_witness_hosts().items():
+        if self._service.is_active:
+            for name, absent_since in self._service.get_view().map_absent_witness_hosts().items():
                 connection = ledger.connections.get(name)
                 if connection and connection.lease.last_received_at < absent_since < now - STALL_S:
                     absent.add(name)
@@ -88,20 +50,15 @@ class Monitor:
         if 2 * len(self.list_absent_witnesses()) >= len(self._service.ledger.membership.names):
             raise RefusalError("ledger_unavailable", self._service.ledger.describe_wait())
 
-    def is_committing(self) -> bool:
-        now = asyncio.get_running_loop().time()
-        # A commit that takes longer than this is reported as an outage.
-        return now - min(self._service.commit_times, default=now) <= STALL_S
-
     def build_clinic(
         self, name: str, remembered_experts: Iterable[int]
     ) -> tuple[ClinicView, list[CohortView]]:
-        clinic, cohorts = self._service.get_core().view.describe_member(name, remembered_experts)
+        clinic, cohorts = self._service.get_view().describe_member(name, remembered_experts)
         self._add_version_mismatches([clinic])
         return clinic, cohorts
 
     def _add_version_mismatches(self, clinics: Iterable[ClinicView]) -> None:
-        versions = self._service.endpoint.map_version_mismatches()
+        versions = self._service.endpoint.version_mismatches
         for clinic in clinics if versions else ():
             if clinic.name in versions:
                 clinic.version_mismatch = (
@@ -110,7 +67,7 @@ class Monitor:
 
     def build_status(self) -> Status:
         service = self._service
-        view = service.get_core().view
+        view = service.get_view()
         state, current = view.state, view.get_round()
         live_count, live_inbound_count = view.count_live_clinics()
         expected_count, saved_count = view.count_contributions()
@@ -120,7 +77,7 @@ class Monitor:
             **service.progress._asdict(),
             epoch=state.epoch,
             server_bytes=self._read_server_bytes(),
-            detail=view.wait_reason if self.is_committing() else service.ledger.describe_wait(),
+            detail=view.wait_reason if service.is_committing() else service.ledger.describe_wait(),
             round_opened_at=current.opened_at_unix if current else None,
             round_deadline_s=view.deadline_s,
             clinic_count=len(state.keys.get("clinic", ())),
@@ -135,7 +92,7 @@ class Monitor:
             expected_contribution_count=expected_count,
             saved_contribution_count=saved_count,
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
-            under_replicated_count=view.count_under_replicated() + len(service.list_ledger_gaps()),
+            under_replicated_count=len(view.list_under_replicated()) + len(service.list_ledger_gaps()),
             lost_count=len(view.list_lost()),
             destroyed=view.list_destroyed()[:_MAX_DESTROYED_COUNT],
             ledger_loss=describe_loss(loss) if (loss := state.losses.unaccepted) else "",
@@ -156,14 +113,14 @@ class Monitor:
     def _list_domain_warnings(self, clinics: Iterable[ClinicView]) -> list[str]:
         ledger, live = self._service.ledger, (item for item in clinics if item.state == "live")
         holders = [clinic.name for clinic in live if clinic.inbound]
-        state = self._service.get_core().view.state
+        state = self._service.get_view().state
         return list_domain_warnings(state, holders, list_ready_witnesses(ledger), ledger.standby_count > 0)
 
     async def build_fleet(self, timeout_s: float = STALL_S) -> FleetView:
-        fleet = self._service.get_core().view.describe_fleet()
+        fleet = self._service.get_view().describe_fleet()
         self._add_version_mismatches(fleet.clinics)
         fleet.under_replicated[:0] = self._service.list_ledger_gaps()
-        fleet.author_warnings = self._service.get_core().view.list_author_warnings()
+        fleet.author_warnings = self._service.get_view().list_author_warnings()
         fleet.domain_warnings = self._list_domain_warnings(fleet.clinics)
         try:
             async with asyncio.timeout(timeout_s):

@@ -46,7 +46,7 @@ class PromotionPolicy:
 
     async def advance_schedule(self, now: float) -> None:
         """Take at most one step. Raises RefusalError."""
-        state, config = self._service.get_core().view.state, self._config
+        state, config = self._service.get_view().state, self._config
         index, releases = state.promotions, state.releases.by_name
         names = [name for name in releases if name.startswith(_PREFIX)]
         # The first promotion is an operator's, and so is the end of a promotion for single clinics.
@@ -78,13 +78,12 @@ class PromotionPolicy:
 
     async def _promote_release(self, name: str, clinics: Sequence[str], now: float) -> None:
         """Every clinic compares it, before the trial and again after it. Empty `clinics` means all."""
-        view = self._service.get_core().view
+        view = self._service.get_view()
         index = view.state.promotions
         promotions = index.default, dict(index.by_clinic)
         try:
             _check_inputs(view.state, name)
-            connections = self._service.get_connections()
-            absences = await compare_releases(view, connections, name, None, _COMPARISON_TIMEOUT_S)
+            absences = await compare_releases(self._service, name, None, _COMPARISON_TIMEOUT_S)
             _check_absences(view.state, name, absences, clinics)
             refusal = None
         except RefusalError as error:

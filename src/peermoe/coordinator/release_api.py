@@ -11,7 +11,6 @@ from peermoe.coordinator.attribution import read_attribution, send_operator_even
 from peermoe.coordinator.conversions import ConversionCalls
 from peermoe.coordinator.core import events
 from peermoe.coordinator.fleet_evaluation import compare_releases, evaluate_fleet
-from peermoe.coordinator.holder_probes import find_unreachable_holders
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.errors import RefusalError
@@ -94,9 +93,8 @@ class ReleaseApi:
 
     @Operation("Pause or resume training")
     async def _set_paused(self, request: web.Request) -> web.Response:
-        core = self._service.get_core()
         send_operator_event(self._service, request, events.PauseRequested(request.path == "/v1/pause"))
-        state = core.view.state
+        state = self._service.get_view().state
         answer = {
             "is_paused": state.is_paused,
             "round": state.round_number,
@@ -106,16 +104,14 @@ class ReleaseApi:
 
     @Operation("Open the next round, whatever the interval", query=_RoundQuery)
     async def _open_round(self, request: web.Request) -> web.Response:
-        core = self._service.get_core()
-        number = decode_query(request, _RoundQuery).round or core.view.state.round_number + 1
+        state = self._service.get_view().state
+        number = decode_query(request, _RoundQuery).round or state.round_number + 1
         send_operator_event(self._service, request, events.RoundRequested(number))
-        return await self._answer_after_commit(
-            {"round": number, "has_opened": core.view.state.round_number >= number}
-        )
+        return await self._answer_after_commit({"round": number, "has_opened": state.round_number >= number})
 
     @Operation("Named releases and daily checkpoints", (Scope.MONITOR, Scope.APPROVE))
     async def _list_releases(self, _: web.Request) -> web.Response:
-        view = self._service.get_core().view
+        view = self._service.get_view()
         lost_names = view.find_lost_releases()
         releases = [_describe_release(view.state, name, lost_names) for name in view.state.releases.by_name]
         return await self._answer_after_commit({"releases": releases})
@@ -123,9 +119,8 @@ class ReleaseApi:
     @Operation("Keep the current model under a name", answer=ReleaseView, body=_NewRelease)
     async def _create_release(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _NewRelease)).name
-        core = self._service.get_core()
         send_operator_event(self._service, request, events.ReleaseRequested(name))
-        return await self._answer_after_commit(_describe_release(core.view.state, name))
+        return await self._answer_after_commit(_describe_release(self._service.get_view().state, name))
 
     @Operation("Stop keeping a release")
     async def _delete_release(self, request: web.Request) -> web.Response:
@@ -142,31 +137,26 @@ class ReleaseApi:
     )
     async def _evaluate_release(self, request: web.Request) -> web.Response:
         body, name = await decode_body(request, _Evaluation), request.match_info["name"]
-        view = self._service.get_core().view
-        view.check_release(name)
+        view = self._service.get_view()
+        view.state.releases.get_release(name)
         labels = (spec := view.state.genesis.model).labels
         if not set(body.urgent_labels or ()) <= set(labels):
             raise RefusalError("bad_request", f"the urgent labels must be some of: {', '.join(labels)}")
         urgent_indices = list(map(labels.index, body.urgent_labels or ())) or spec.list_urgent_indices()
-        evaluation = await evaluate_fleet(
-            view, self._service.get_connections(), EvaluateRelease(name, urgent_indices), body.timeout_s
-        )
-        return create_json_response(evaluation)
+        call = EvaluateRelease(name, urgent_indices)
+        return create_json_response(await evaluate_fleet(self._service, call, body.timeout_s))
 
     @Operation("Approve a release for some or all clinics", (Scope.APPROVE,), body=_Promotion)
     async def _promote_release(self, request: web.Request) -> web.Response:
         body = await decode_body(request, _Promotion)
         # An invalid header is refused before the comparison.
         read_attribution(request)
-        view, absent_clinics = self._service.get_core().view, {}
+        absent_clinics = {}
         if not body.force:
-            connections = self._service.get_connections()
-            absent_clinics = await compare_releases(
-                view, connections, body.release, body.clinics, body.timeout_s
-            )
+            absent_clinics = await compare_releases(self._service, body.release, body.clinics, body.timeout_s)
         event = events.PromotionRequested(body.release, body.clinics or (), body.force)
         send_operator_event(self._service, request, event)
-        index = self._service.get_core().view.state.promotions
+        index = self._service.get_view().state.promotions
         promotion = index.get_promotion(body.clinics[0]) if body.clinics else index.default
         assert promotion
         return await self._answer_after_commit(
@@ -178,37 +168,26 @@ class ReleaseApi:
         body = await decode_body(request, _Rollback)
         if (body.round is None) == (body.release is None):
             raise RefusalError("bad_request", "expected exactly one of `round` and `release`")
-        target, conversions = (
-            body.round or 0 if body.release is None else body.release,
-            ConversionCalls(self._service),
-        )
-        try:
+        async with ConversionCalls(self._service) as conversions:
+            target = body.round or 0 if body.release is None else body.release
             return await self._commit_rollback(request, target, conversions)
-        finally:
-            await conversions.cancel_tasks()
-
-    async def _probe_holders(self, groups: frozenset[tuple[str, ...]]) -> frozenset[str]:
-        view, sessions = self._service.get_core().view, self._service.get_connections()
-        return await find_unreachable_holders(view, sessions, self._service.endpoint.detector, groups)
 
     async def _commit_rollback(
         self, request: web.Request, target: int | str, conversions: ConversionCalls
     ) -> web.Response:
-        attempt_count = 0
-        norm_histories = self._service.get_core().read_norm_histories(target)
-        confirmed: set[str] = set()
+        attempt_count, confirmed, get_sessions = 0, frozenset[str](), self._service.get_sessions
 
         def send_request() -> list[events.Effect]:
-            event = events.RollbackRequested(
-                target, 2 * POLL_S, norm_histories, frozenset(confirmed), conversions.results
-            )
+            event = events.RollbackRequested(target, 2 * POLL_S, confirmed, conversions.results)
             return send_operator_event(self._service, request, event)
 
         for _ in range(_MAX_ATTEMPTS):
             match effects := send_request():
                 case [events.ConfirmHolders(names, groups)]:
-                    if names := names - await self._service.confirm_holders(names):
-                        confirmed.update(names - await self._probe_holders(groups))
+                    if names := names - await get_sessions().confirmation.confirm_holders(names):
+                        confirmed |= names - await get_sessions().confirmation.find_unreachable_holders(
+                            groups
+                        )
                     effects = send_request()
             match effects:
                 case [events.RequestConversions() as effect]:
@@ -220,7 +199,7 @@ class ReleaseApi:
                         format_record(*pair) for pair in records if isinstance(pair[1], VersionRolledBack)
                     ]
                     return await self._answer_after_commit({"records": answer})
-            attempt_count += isinstance(target, int) or not self._service.get_core().view.state.is_round_open
+            attempt_count += isinstance(target, int) or not self._service.get_view().state.is_round_open
             if attempt_count >= _HOLDER_ATTEMPTS:
                 raise RefusalError(
                     "peers_unreachable", "a version of that model has no two reachable holders"

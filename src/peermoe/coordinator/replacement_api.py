@@ -8,6 +8,7 @@ from aiohttp import web
 from peermoe.coordinator.attribution import read_attribution, send_operator_event
 from peermoe.coordinator.conversions import ConversionCalls
 from peermoe.coordinator.core import events
+from peermoe.coordinator.fleet_evaluation import call_clinics
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
 from peermoe.enrolment.genesis import compute_update_layout
@@ -53,7 +54,7 @@ class ReplacementApi:
 
     @Operation("The network's current model", (Scope.MONITOR,))
     async def _get_model(self, _: web.Request) -> web.Response:
-        genesis = self._service.get_core().view.state.genesis
+        genesis = self._service.get_view().state.genesis
         await self._service.wait_for_commit()
         return create_json_response({"model_id": compute_model_id(genesis), "model": describe_model(genesis)})
 
@@ -61,47 +62,42 @@ class ReplacementApi:
     async def _check_clinics(self, request: web.Request) -> web.Response:
         model = (await decode_body(request, _Check)).model
         self._check_model(model)
-        state, connections = self._service.get_core().view.state, self._service.get_connections()
-        refusals, absent_names = {}, state.keys.get("clinic", {}).keys() - connections.keys()
-
-        async def call_clinic(name: str) -> None:
-            try:
-                async with asyncio.timeout(CHECK_TIMEOUT_S):
-                    await connections[name].call_peer(CheckModel(model), type(None))
-            except RefusalError as error:
-                refusals[name] = f"{str(error)[:300]} ({error.code[:40]})"
-            except OSError:
-                absent_names.add(name)
-
-        await asyncio.gather(*map(call_clinic, connections))
+        names = self._service.get_view().state.keys.get("clinic", {})
+        ready, failures = await call_clinics(
+            self._service, names, CheckModel(model), type(None), CHECK_TIMEOUT_S
+        )
+        refusals = {
+            name: f"{str(error)[:300]} ({error.code[:40]})"
+            for name, error in failures.items()
+            if isinstance(error, RefusalError)
+        }
+        absent_names = sorted(failures.keys() - refusals.keys())
         return create_json_response(
-            {
-                "ready_count": len(connections.keys() - refusals.keys() - absent_names),
-                "unready_clinics": dict(sorted(refusals.items())),
-                "absent_clinics": sorted(absent_names),
-            }
+            {"ready_count": len(ready), "unready_clinics": refusals, "absent_clinics": absent_names}
         )
 
     @Operation("Replace the model, once the saved contributions are merged", body=_Replacement)
     async def _replace_model(self, request: web.Request) -> web.Response:
-        body, conversions = await decode_body(request, _Replacement), ConversionCalls(self._service)
+        body = await decode_body(request, _Replacement)
         read_attribution(request)
         self._check_model(body.model)
         try:
-            async with self._lock, asyncio.timeout(REPLACEMENT_TIMEOUT_S):
+            async with (
+                ConversionCalls(self._service) as conversions,
+                self._lock,
+                asyncio.timeout(REPLACEMENT_TIMEOUT_S),
+            ):
                 release = await self._record_replacement(request, body, conversions)
                 await self._service.wait_for_commit()
         except TimeoutError:
             raise RefusalError(
                 "replacement_blocked", "a round or a conversion has not ended in time"
             ) from None
-        finally:
-            await conversions.cancel_tasks()
         return create_json_response({"previous_release": release})
 
     def _check_model(self, model: ModelDescription) -> None:
         """Refuse what this coordinator could not run."""
-        view, rounds = self._service.get_core().view, self._service.config.rounds
+        view, rounds = self._service.get_view(), self._service.config.rounds
         old, spec = view.state.genesis.model, model.spec
         try:
             check_replaceable(old, spec)
@@ -130,13 +126,11 @@ class ReplacementApi:
         self, request: web.Request, body: _Replacement, conversions: ConversionCalls
     ) -> str | None:
         """Return the release of the previous model, or None if `body.model` is the current one already."""
-        state = self._service.get_core().view.state
-        last_round, idle_count = state.round_number + _MAX_ROUND_COUNT, 0
+        last_round, idle_count = self._service.get_view().state.round_number + _MAX_ROUND_COUNT, 0
         while True:
-            state = self._service.get_core().view.state
-            if (model_id := compute_model_id(state.genesis)) == compute_model_id(
-                set_model(state.genesis, body.model)
-            ):
+            state = self._service.get_view().state
+            model_id = compute_model_id(state.genesis)
+            if model_id == compute_model_id(set_model(state.genesis, body.model)):
                 return None
             if model_id != body.replaced_model_id:
                 raise RefusalError("replacement_blocked", "another request has changed the model meanwhile")

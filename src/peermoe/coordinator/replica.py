@@ -5,7 +5,7 @@ import logging
 
 import msgspec
 
-from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive, NumberedRecords
+from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive, ArchiveEntry
 from peermoe.coordinator.dashboard.mirror import HistoryMirror, MirrorReply, MirrorRequest
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch, is_chained, replay_batches
@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 _MAX_REDIAL_DOUBLINGS = 10
 
 
-class Follow(msgspec.Struct, frozen=True, array_like=True):
+class Follow(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """A standby's call to the active coordinator, answered once there is something that it lacks."""
 
     first_index: int
@@ -59,7 +59,7 @@ class Replica:
                     logger.info("cannot follow the coordinator at %s: %s", address, error)
             await asyncio.sleep(WRITE_PERIOD_S / 2 * 2 ** min(failure_count, _MAX_REDIAL_DOUBLINGS))
 
-    def adopt_log(self, adopted: list[Batch]) -> list[tuple[Batch, NumberedRecords, bool]]:
+    def adopt_log(self, adopted: list[Batch]) -> list[ArchiveEntry]:
         """Advance the state to the end of `adopted`, and return what the archive lacks of it.
 
         Those batches may be uncommitted, so the replica is of no further use if the epoch fails.
@@ -72,10 +72,8 @@ class Replica:
         """The genesis batch alone comes from the configuration, not from the archive."""
         return self.tail[-1].index if self.tail[-1].index > 1 else 0
 
-    def _apply_batches(
-        self, batches: list[Batch], starts_at_snapshot: bool
-    ) -> list[tuple[Batch, NumberedRecords, bool]]:
-        entries: list[tuple[Batch, NumberedRecords, bool]] = []
+    def _apply_batches(self, batches: list[Batch], starts_at_snapshot: bool) -> list[ArchiveEntry]:
+        entries: list[ArchiveEntry] = []
         for batch in batches:
             records, is_first = batch.decode_records(), starts_at_snapshot and not entries
             if is_first:
@@ -102,8 +100,8 @@ class Replica:
             reply = await connection.call_peer(request, Followed, is_watched=False)
             if not is_chained(reply.batches if reply.starts_at_snapshot else self.tail[-1:] + reply.batches):
                 raise RefusalError("bad_request", "the batches do not extend this standby's chain")
-            for batch, records, is_first in self._apply_batches(reply.batches, reply.starts_at_snapshot):
-                self._archive.add_batch(batch, records, starts_at_snapshot=is_first)
+            for entry in self._apply_batches(reply.batches, reply.starts_at_snapshot):
+                self._archive.add_batch(*entry)
             if not self.state.revoked_keys <= endpoint.revoked_keys:
                 endpoint.revoke_keys(self.state.revoked_keys)
             if reply.mirror:

@@ -90,6 +90,7 @@ class Sessions:
             limiter,
             self.connections,
             self._exchange,
+            tasks,
             worker,
             self.flushed,
             create_aggregator,

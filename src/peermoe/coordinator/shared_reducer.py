@@ -1,6 +1,7 @@
 """Aggregates a sample of clinics' masked updates of the shared parts, and places the result on two peers."""
 
 import asyncio
+import contextlib
 import copy
 import logging
 from collections.abc import Callable, Mapping
@@ -18,14 +19,13 @@ from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.unmasking import fetch_mask_sum
-from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.masking.shared_parts import SumTerms
 from peermoe.model import aggregation
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.protocol import SHARED, ModelSpec, SharedAggregator, UpdateSummary
 from peermoe.protocol.byte_limits import CONTROL_BYTES, MASK_SUM_COUNT, WIRE_RATIO
-from peermoe.runtime.tasks import Signal, Worker
+from peermoe.runtime.tasks import Signal, TaskOwner, Worker
 from peermoe.runtime.timeouts import limit_running_time
 from peermoe.transport.connection import Connection
 from peermoe.transport.limiter import ByteLimiter
@@ -54,6 +54,7 @@ class SharedReducer:
         limiter: ByteLimiter,
         sessions: Mapping[str, Connection],
         exchange: BlobExchange,
+        tasks: TaskOwner,
         worker: Worker,
         changed: Signal,
         create_aggregator: AggregatorFactory,
@@ -66,6 +67,7 @@ class SharedReducer:
         self._limiter = limiter
         self._sessions = sessions
         self._exchange = exchange
+        self._tasks = tasks
         self._worker = worker
         self._changed = changed
         self._layout = ModelLayout(view.state.genesis.model).shared
@@ -78,26 +80,89 @@ class SharedReducer:
         self._update_layout = Layout({})
         # None for a clinic that declined, or whose offer was refused.
         self._updates: dict[str, _MaskedUpdate | None] = {}
-        # The tokens for this round's updates and mask sums, as of the first offer.
-        self._available_bytes = 0.0
-        self._deferred_offers: list[events.CollectSharedUpdate] = []
-        self._sample_size: int | None = 0
-        self._set_sample_size(None)
+        # The tokens for this round's updates and mask sums, as of the first offer, and those of its load.
+        self._available_bytes = self._load_bytes = 0.0
+        # None once the round's offers are handled as they arrive.
+        self._deferred_offers: list[events.CollectSharedUpdate] | None = []
         core.on_shared_update = self._collect_update
+        # An open round gets no sample: an earlier coordinator may have unmasked a sum in it, and the
+        # difference between two sums of the same updates could be a single one.
+        self._set_sample_size(0 if view.state.is_round_open else None)
+
+    async def run_rounds(self) -> None:
+        view, state = self._view, self._view.state
+        round_number = state.round_number
+        await self._changed.wait_until(lambda: view.get_round() or not state.is_round_open)
+        while True:
+            round_number = await self._size_sample(round_number + 1)
+            if view.shared_sample and (parent := await self._load_parent()):
+                await self._merge_updates(round_number, parent)
+                await self._move_isolated_head(round_number, parent)
+            self._updates, self._deferred_offers = {}, []
+            self._core.send_event(events.SharedStepEnded())
+
+    def _set_sample_size(self, size: int | None) -> None:
+        """No round opens while it is None."""
+        self._core.send_event(events.SharedSampleSized(size))
+
+    async def _size_sample(self, round_number: int) -> int:
+        """Keep the size current while clinics join, and return the number of the round that has opened."""
+        weights = self._cache.find_weights(self._view.state.get_head(SHARED).digest)
+        # The sample's size depends on no weight. Until they are loaded, assume the first update's tensors.
+        zeros = {name: np.zeros(shape, np.float32) for name, shape in self._layout.shapes.items()}
+        tensors = self._layout.view_tensors(weights.data) if weights else zeros
+        if requested_size := self._aggregator.get_sample_size(round_number, tensors):
+            self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
+        size, prefetch = None, None
+        while (current := self._view.get_round()) is None or current.number < round_number:
+            if size != (size := requested_size and self._limit_sample_size(requested_size)):
+                self._set_sample_size(size)
+            # A new network's set-up has tokens of its own, which expire when its first round opens.
+            if not (weights or prefetch) and self._sessions and self._count_tokens() >= 0:
+                prefetch = self._tasks.start_task(self._download_weights())
+            await self._changed.wait_for_change()
+        self._set_sample_size(None)
+        return current.number
+
+    async def _load_parent(self) -> Transfer | None:
+        """Unless it is cached, download it while the clinics train, so that the round's grant pays."""
+        head = self._view.state.get_head(SHARED)
+        self._load_bytes = 0 if self._cache.find_weights(head.digest) else self._layout.file_size
+        with contextlib.suppress(TimeoutError):
+            async with self._limit_to_round():
+                await self._download_weights()
+        if weights := self._cache.find_weights(head.digest):
+            tensors, self._base_version = self._layout.view_tensors(weights.data), head.number
+            self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
+        return weights
+
+    async def _download_weights(self) -> None:
+        digest = self._view.state.get_head(SHARED).digest
+        for _ in range(_LOAD_ATTEMPTS):
+            if self._cache.find_weights(digest):
+                return
+            # If the head's holders are absent, any clinic that serves it is a source.
+            names = self._view.list_shared_sources()[:4]
+            sources = [Source(self._sessions[name], Sources()) for name in names if name in self._sessions]
+            transfer = self._exchange.start_transfer(digest, self._layout.file_size, sources, Priority.MERGE)
+            try:
+                await transfer.wait_for_data()
+                self._cache.store_weights(transfer)
+            except RefusalError as error:
+                logger.info("the shared parts are not available yet: %s", error)
+                await asyncio.sleep(0.5)
 
     def _is_deferred(self) -> bool:
         """A round that waits for its deadline leaves the shared step as much time as it has taken."""
         view, now = self._view, asyncio.get_running_loop().time()
         if len(view.shared_sample) <= _MAX_CONCURRENT_SAMPLE_SIZE or not (current := view.get_round()):
             return False
-        return (
-            view.get_progress().phase in ("saving", "merging")
-            and now + current.elapsed_s < current.seal_deadline
-        )
+        is_merging = view.get_progress().phase in ("saving", "merging")
+        return is_merging and now + current.elapsed_s < current.seal_deadline
 
     def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
         clinic, offer = effect.clinic, effect.offer
-        if self._is_deferred():
+        if self._deferred_offers is not None:
             self._deferred_offers.append(effect)
             return
         # An offer in a frame that was then refused is delivered after its session has closed.
@@ -124,84 +189,19 @@ class SharedReducer:
         size = 4 * layout.element_count
         download_count = sum(bool(update and update.transfer) for update in self._updates.values())
         if not download_count:
-            self._available_bytes = self._limiter.count_tokens(TokenPriority.BULK) - self._layout.file_size
-        if size * (download_count + 1 + MASK_SUM_COUNT) > self._available_bytes:
+            self._available_bytes = self._count_tokens()
+        # The smallest sum needs one download. The clinics' buckets make up for a load, so that it fits.
+        credit_bytes = 0 if download_count else self._load_bytes
+        if size * (download_count + 1 + MASK_SUM_COUNT) > self._available_bytes + credit_bytes:
             self._core.send_event(events.ProblemFound("shared_update_declined"))
             return
         sources = [Source(self._sessions[clinic], None)]
         transfer = self._exchange.start_transfer(offer.digest, size, sources, Priority.SHARED_UPDATE)
         self._updates[clinic] = _MaskedUpdate(header, offer.envelopes, transfer)
 
-    async def run_rounds(self) -> None:
-        view, state = self._view, self._view.state
-        round_number = state.round_number + 1
-        if state.is_round_open:
-            # An earlier coordinator may have unmasked a sum in this round, and the difference between two
-            # sums of the same updates could be a single one.
-            self._set_sample_size(0)
-            await self._changed.wait_until(lambda: view.get_round() or not state.is_round_open)
-            self._set_sample_size(None)
-        while True:
-            round_number = await self._prepare_round(round_number)
-            self._set_sample_size(None)
-            if view.shared_sample:
-                await self._merge_updates(round_number)
-                await self._move_isolated_head(round_number)
-            elif self._base_version < 0 and self._has_tokens_for_load():
-                # The round's grant pays for the next round's load.
-                await self._load_head()
-            self._updates, self._deferred_offers = {}, []
-            self._core.send_event(events.SharedStepEnded())
-            round_number += 1
-
-    def _set_sample_size(self, size: int | None) -> None:
-        if size != self._sample_size:
-            self._sample_size = size
-            self._core.send_event(events.SharedSampleSized(size))
-
-    async def _prepare_round(self, round_number: int) -> int:
-        """Keep the sample size current, because a rollback or more clinics may come before the round.
-
-        Returns the number of the round that has opened, which is at least `round_number`.
-        """
-        requested_size, self._base_version, is_postponed = 0, -1, False
-        await self._changed.wait_until(lambda: len(self._sessions) > 0)
-        while (current := self._view.get_round()) is None or current.number < round_number:
-            head = self._view.state.get_head(SHARED)
-            if head.number != self._base_version:
-                requested_size = 0
-            if head.number != self._base_version and (
-                self._cache.find_weights(head.digest) or self._has_tokens_for_load()
-            ):
-                self._set_sample_size(None)
-                if weights := await self._load_head_before_round():
-                    tensors = self._layout.view_tensors(weights.data)
-                    requested_size = self._aggregator.get_sample_size(round_number, tensors)
-                    shapes = self._aggregator.get_update_shapes(tensors) if requested_size else {}
-                    self._update_layout = Layout(shapes)
-                self._base_version = head.number
-            is_postponed = head.number != self._base_version
-            self._set_sample_size(requested_size and self._limit_sample_size(requested_size))
-            await self._changed.wait_for_change()
-        if self._base_version < 0 and is_postponed:
-            self._core.send_event(events.ProblemFound("shared_update_declined"))
-            message = (
-                "the shared parts stay unchanged in round %d: the byte allowance has no room to load them"
-            )
-            logger.warning(message, current.number)
-        return current.number
-
-    async def _load_head_before_round(self) -> Transfer | None:
-        """Other traffic can take the load's tokens. The round then opens without it, and brings new ones."""
-        async with asyncio.TaskGroup() as tasks:
-            load = tasks.create_task(self._load_head())
-            while not (await asyncio.wait([load], timeout=STALL_S))[0]:
-                if not self._has_tokens_for_load():
-                    self._set_sample_size(0)
-        return load.result()
-
-    def _has_tokens_for_load(self) -> bool:
-        return self._limiter.count_tokens(TokenPriority.BULK) >= self._layout.file_size
+    def _count_tokens(self) -> float:
+        """Return those that are left once the new weights have been uploaded."""
+        return self._limiter.count_tokens(TokenPriority.BULK) - self._layout.file_size
 
     def _count_affordable_vectors(self) -> int:
         """Return how many updates and mask sums a round's grant covers."""
@@ -214,27 +214,6 @@ class SharedReducer:
         if min(size, max_size) < len(self._sessions):
             max_size -= MASK_SUM_COUNT
         return max(min(size, max_size), aggregation.MIN_TERM_COUNT)
-
-    async def _load_head(self) -> Transfer | None:
-        head = self._view.state.get_head(SHARED)
-        for _ in range(_LOAD_ATTEMPTS):
-            if self._cache.find_weights(head.digest):
-                break
-            # If the head's holders are absent, any clinic that serves it is a source.
-            names = self._view.list_shared_sources()
-            sources = [
-                Source(self._sessions[name], Sources()) for name in names[:4] if name in self._sessions
-            ]
-            transfer = self._exchange.start_transfer(
-                head.digest, self._layout.file_size, sources, Priority.MERGE
-            )
-            try:
-                await transfer.wait_for_data()
-                self._cache.store_weights(transfer)
-            except RefusalError as error:
-                logger.info("the shared parts are not available yet: %s", error)
-                await asyncio.sleep(0.5)
-        return self._cache.find_weights(head.digest)
 
     async def _collect_updates(self) -> None:
         view, timer = self._view, self._view.create_straggler_timer()
@@ -259,11 +238,12 @@ class SharedReducer:
 
         await self._changed.wait_until(is_collected)
 
-    async def _merge_updates(self, round_number: int) -> None:
-        view, parent, parent_version = self._view, self._cache.weights, self._base_version
+    async def _merge_updates(self, round_number: int, parent: Transfer) -> None:
+        view, parent_version = self._view, self._base_version
         await self._changed.wait_until(lambda: not self._is_deferred())
-        while self._deferred_offers and not self._is_deferred():
-            self._collect_update(self._deferred_offers.pop(0))
+        offers, self._deferred_offers = self._deferred_offers or [], None
+        for offer in offers:
+            self._collect_update(offer)
         await self._collect_updates()
         updates = {
             name: update
@@ -271,7 +251,7 @@ class SharedReducer:
             if update and (update.transfer.is_verified if update.transfer else self._find_session(name))
         }
         current, unmaskers = view.get_round(), view.list_unmaskers()
-        if not (parent and updates and current) or view.state.get_head(SHARED).number != parent_version:
+        if not (updates and current) or view.state.get_head(SHARED).number != parent_version:
             return
         aggregator = self._copy_aggregator(parent_version)
         try:
@@ -307,12 +287,12 @@ class SharedReducer:
     def _find_session(self, clinic: str) -> Connection | None:
         return self._sessions.get(clinic) if self._view.is_live(clinic) else None
 
-    async def _move_isolated_head(self, round_number: int) -> None:
+    async def _move_isolated_head(self, round_number: int, parent: Transfer) -> None:
         """No clinic trains without the shared head, so it gets a new version on reachable holders."""
         head = self._view.state.get_head(SHARED)
         is_due = self._view.is_shared_head_isolated() and head.number == self._base_version
-        if is_due and self._view.get_round() and (weights := self._cache.find_weights(head.digest)):
-            await self._commit_weights(round_number, head.number, weights)
+        if is_due and self._view.get_round():
+            await self._commit_weights(round_number, head.number, parent)
 
     def _copy_aggregator(self, parent_version: int) -> SharedAggregator:
         """A step that is rolled back, or that never commits, must leave no state behind."""
@@ -375,7 +355,7 @@ class SharedReducer:
         offers = {Pin(SHARED, parent_version, weights.digest, lineage=SHARED): Offer(weights, Priority.MERGE)}
         candidates = self._core.request_effect(event, events.PlaceSharedWeights).candidates
         for index, peer in enumerate(candidates):
-            if index and not self._has_tokens_for_load():
+            if index and self._count_tokens() < 0:
                 break
             if connection := self._sessions.get(peer.name):
                 try:

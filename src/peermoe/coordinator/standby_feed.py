@@ -1,6 +1,6 @@
 """The connection handler for the coordinator role: it sends batches to standbys, and claims to candidates."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -21,19 +21,33 @@ class ReadClaims(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """A candidate's call, answered with the machine's `OfflineChanges`."""
 
 
+class ReadRevocations(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A standby's call about the API tokens of `name`. See `token_lease`."""
+
+    name: str
+
+
+_REQUEST_DECODER = msgspec.msgpack.Decoder(Follow | ReadClaims | ReadRevocations)
+
+
 class StandbyFeed:
     max_frame_bytes = 128 << 20
 
     def __init__(self, ledger: LedgerDriver, copier: HistoryCopier, limiter: ByteLimiter) -> None:
         self.read_claims: Callable[[], OfflineChanges] | None = None
+        self.read_revocations: Callable[[str], Awaitable[msgspec.Struct]] | None = None
         self._limiter = limiter
         self._ledger = ledger
         self._copier = copier
 
-    async def handle_request(self, connection: Connection, body: bytes) -> Followed | OfflineChanges:
-        if self.read_claims and body == msgspec.msgpack.encode(ReadClaims()):
+    async def handle_request(self, connection: Connection, body: bytes) -> msgspec.Struct:
+        request = _REQUEST_DECODER.decode(body)
+        if isinstance(request, ReadClaims) and self.read_claims:
             return self.read_claims()
-        request = msgspec.msgpack.decode(body, type=Follow)
+        if isinstance(request, ReadRevocations) and self.read_revocations:
+            return await self.read_revocations(request.name)
+        if not isinstance(request, Follow):
+            raise RefusalError("catching_up", f"this coordinator does not serve {type(request).__name__}")
         while True:
             connection.watch_liveness(max(_KEEPALIVE_S, self._limiter.idle_probe_s))
             # This raises a RefusalError while this coordinator is not the active one.

@@ -10,14 +10,12 @@ from aiohttp import web
 from peermoe.coordinator.attribution import read_attribution
 from peermoe.coordinator.core.events import Attributed, EnrolmentDecided
 from peermoe.coordinator.service import CoordinatorService
-from peermoe.coordinator.standby_tokens import StandbyTokenChecks
-from peermoe.coordinator.token_lease import TokenLease
+from peermoe.coordinator.token_lease import RevocationReader
 from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import ADMIN_TOKEN, Token, TokenSet, TokenStore
-from peermoe.transport.tls import COORDINATOR_ROLE
 
 
 class _TokenRevocation(msgspec.Struct):
@@ -30,10 +28,7 @@ class LedgerTokenStore(TokenStore):
     def __init__(self, service: CoordinatorService) -> None:
         super().__init__(service.config.api.token_file)
         self._service = service
-        # By epoch, for the current one only.
-        self._leases: dict[int, TokenLease] = {}
-        self._standby_checks = StandbyTokenChecks(service, self._get_lease)
-        service.endpoint.handlers = {**service.endpoint.handlers, COORDINATOR_ROLE: self._standby_checks}
+        self._revocations = RevocationReader(service)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -45,26 +40,15 @@ class LedgerTokenStore(TokenStore):
     async def keep_file_imported(self) -> None:
         while True:
             with contextlib.suppress(InputError, RefusalError):
-                self._get_lease()
+                self._revocations.get_lease()
                 self._append_records(await asyncio.to_thread(self.read_token_set))
             await asyncio.sleep(POLL_S)
 
     async def confirm_token(self, token: Token) -> None:
         if token is ADMIN_TOKEN:
             return
-        if self._service.ledger.find_leader():
-            ledger_set = await self._standby_checks.fetch_revocations(token.name)
-        else:
-            await self._get_lease().renew_lease()
-            ledger_set = self._service.get_core().view.state.api_tokens.create_set()
-        if ledger_set.is_revoked(token):
+        if (await self._revocations.fetch_revocations(token.name)).is_revoked(token):
             raise RefusalError("unauthorized", f"the token {token.name!r} is revoked")
-
-    def _get_lease(self) -> TokenLease:
-        """Raises RefusalError unless this coordinator is active."""
-        if (epoch := self._service.get_core().view.state.epoch) not in self._leases:
-            self._leases = {epoch: TokenLease(self._service)}
-        return self._leases[epoch]
 
     def _read_tokens(self) -> Mapping[str, Token]:
         state = self._service.ledger.get_known_state()
@@ -106,7 +90,7 @@ class LedgerTokenStore(TokenStore):
         # The revocation of an interrupted or offline command may not be in force everywhere yet.
         if token_set.has_revocation(name):
             await self._service.wait_for_commit()
-            await self._get_lease().wait_for_earlier_leases(name)
+            await self._revocations.get_lease().wait_for_earlier_leases(name)
         if not has_token:
             raise RefusalError("not_found", f"the coordinator has no token named {name[:100]!r}")
         return create_json_response({})

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from peermoe.columns import get_text
 from peermoe.data.dates import FIELD_ORDERS, parse_timestamp, search_date
 from peermoe.data.note_store import NoteStore
+from peermoe.data.row import Row
 from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
 
@@ -102,36 +103,34 @@ def _rank_name(name: str) -> int:
     return [*matches, True].index(True)
 
 
+def _is_candidate(name: str, first_cell: str) -> bool:
+    if _OTHER_DATE_PATTERN.search(key := normalise_name(name)):
+        return False
+    if _DATE_NAME_PATTERN.search(key):
+        return True
+    # Under another name, such as `visit_id`, a plain number is an identifier.
+    if first_cell.strip().replace(".", "", 1).isdigit():
+        return key in ("dos", "dt", "ts", "day", "arrival", "createdat") or key.endswith(("dt", "dttm"))
+    return _rank_name(name) < len(_NAME_PATTERNS) or bool(parse_timestamp(first_cell))
+
+
 class DateColumns:
     """Collects the cells that may date the notes of one file."""
 
-    def __init__(self, path: Path, note_columns: Sequence[str]) -> None:
-        self._path = path
-        self._note_names = set(map(normalise_name, note_columns))
-        self._columns: list[_DateColumn] = []
-        self._note_count = 0
+    def __init__(self, path: Path, note_columns: Sequence[str], first_row: Row) -> None:
+        self._path, self._note_count, note_names = path, 0, set(map(normalise_name, note_columns))
+        self._columns = [
+            _DateColumn(index, name)
+            for index, name in enumerate(first_row.header)
+            if normalise_name(name) not in note_names and _is_candidate(name, first_row.cells[index])
+        ]
         # Whether the last timestamps came from a column, and not from the file's name.
         self.has_visit_dates = False
 
-    def add_row(self, header: Sequence[str], cells: Sequence[str]) -> None:
-        if not self._note_count:
-            self._columns = [
-                _DateColumn(i, name) for i, name in enumerate(header) if self._is_candidate(name, cells[i])
-            ]
+    def add_row(self, cells: Sequence[str]) -> None:
         self._note_count += 1
         for column in self._columns:
             column.cells.append_note(cells[column.index])
-
-    def _is_candidate(self, name: str, first_cell: str) -> bool:
-        key = normalise_name(name)
-        if key in self._note_names or _OTHER_DATE_PATTERN.search(key):
-            return False
-        if _DATE_NAME_PATTERN.search(key):
-            return True
-        # Under another name, such as `visit_id`, a plain number is an identifier.
-        if first_cell.strip().replace(".", "", 1).isdigit():
-            return key in ("dos", "dt", "ts", "day", "arrival", "createdat") or key.endswith(("dt", "dttm"))
-        return _rank_name(name) < len(_NAME_PATTERNS) or bool(parse_timestamp(first_cell))
 
     def compute_timestamps(self, report_progress: Callable[[], None]) -> Timestamps:
         """Without a date column, a date in the file's name applies. Raises AmbiguousOrderError."""

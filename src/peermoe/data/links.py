@@ -10,28 +10,20 @@ from typing import TypeVar
 
 import numpy as np
 
-from peermoe.config import MAX_DOMAIN_LENGTH, Role, parse_role
-from peermoe.data.table import iterate_rows, parse_table
+from peermoe.config import Role, parse_domain, parse_role
+from peermoe.data.row import Row
+from peermoe.data.table import normalise_name, parse_valid_table
 from peermoe.errors import InputError
+from peermoe.text import normalise_text
 from peermoe.text_files import read_text
 
 T = TypeVar("T")
 
 LINK_COLUMNS = ("clinic", "uplink_mbps", "downlink_mbps", "inbound")
-_OPTIONAL_COLUMNS = ("domain", "role")
 # The inbound clinics that a network needs to make progress through one failure.
 FAULT_TOLERANT_INBOUND_COUNT = 5
 
-_BOOLEANS = {
-    "true": True,
-    "yes": True,
-    "y": True,
-    "1": True,
-    "false": False,
-    "no": False,
-    "n": False,
-    "0": False,
-}
+_TRUE_WORDS, _FALSE_WORDS = ("true", "yes", "y", "1"), ("false", "no", "n", "0")
 # 1.000 and 1,000 mean 1 in some locales and 1000 in others, so that form is refused.
 _RATE_PATTERN = re.compile(r"(?![1-9]\d{0,2}[.,]\d{3}$)\+?(\d{1,9}([.,]\d*)?|\.\d+)([eE][+-]?\d{1,2})?")
 
@@ -86,52 +78,37 @@ def spread_domains(items: Iterable[T], get_domain: Callable[[T], str | None]) ->
     return [item for _, item in sorted(ranked, key=lambda pair: pair[0])]
 
 
-def _parse_rate(location: str, column: str, value: str) -> float:
+def _parse_rate(column: str, value: str) -> float:
     if not _RATE_PATTERN.fullmatch(value) or not (rate := float(value.replace(",", "."))):
         raise InputError(
-            f"{location}: {column} is {value[:40]!r}; expected a positive number such as 1000 or 2.5, "
+            f"{column} is {value[:40]!r}; expected a positive number such as 1000 or 2.5, "
             "without a unit, a thousands separator or exactly three decimals"
         )
     return rate
 
 
-def _has_column(path: Path, content: str, column: str) -> bool:
-    try:
-        return any(True for _ in parse_table(path, content, (*LINK_COLUMNS, column)))
-    except InputError:
-        return False
+def _parse_link(row: Row) -> Link:
+    _, uplink, downlink, inbound = row.values
+    cells = dict(zip(map(normalise_name, row.header), map(normalise_text, row.cells), strict=False))
+    if not (is_inbound := inbound.lower() in _TRUE_WORDS) and inbound.lower() not in _FALSE_WORDS:
+        raise InputError(f"inbound is {inbound[:40]!r}; expected true or false")
+    if (role := parse_role(cells.get("role", ""))) == "storage" and not is_inbound:
+        raise InputError(f"inbound is {inbound!r}, but a storage peer must accept connections")
+    domain = parse_domain(cells["domain"]) if cells.get("domain") else None
+    return Link(
+        _parse_rate("uplink_mbps", uplink), _parse_rate("downlink_mbps", downlink), is_inbound, domain, role
+    )
 
 
 def read_links(path: Path) -> dict[str, Link]:
     links: dict[str, Link] = {}
-    content = read_text(path, "utf-8")
-    optional = [column for column in _OPTIONAL_COLUMNS if _has_column(path, content, column)]
-    for row_number, values in iterate_rows(path, content, (*LINK_COLUMNS, *optional)):
-        clinic, uplink, downlink, inbound, *others = values
-        cells = dict(zip(optional, others, strict=True))
-        domain = cells.get("domain", "").casefold()
-        location = f"{path}, row {row_number}"
-        if not clinic or clinic in links:
-            raise InputError(f"{location}: the clinic name {clinic[:80]!r} is empty or listed twice")
-        if inbound.lower() not in _BOOLEANS:
-            raise InputError(f"{location}: inbound is {inbound[:40]!r}; expected true or false")
-        if len(domain) > MAX_DOMAIN_LENGTH:
-            raise InputError(f"{location}: the domain has over {MAX_DOMAIN_LENGTH} characters")
+    for row in parse_valid_table(path, read_text(path, "utf-8"), LINK_COLUMNS):
         try:
-            role = parse_role(cells.get("role", ""))
+            if not (clinic := row.values[0]) or clinic in links:
+                raise InputError(f"the clinic name {clinic[:80]!r} is empty or listed twice")
+            links[clinic] = _parse_link(row)
         except InputError as error:
-            raise InputError(f"{location}: {error}") from error
-        if role == "storage" and not _BOOLEANS[inbound.lower()]:
-            raise InputError(
-                f"{location}: inbound is {inbound!r}, but a storage peer must accept connections"
-            )
-        links[clinic] = Link(
-            _parse_rate(location, "uplink_mbps", uplink),
-            _parse_rate(location, "downlink_mbps", downlink),
-            _BOOLEANS[inbound.lower()],
-            domain or None,
-            role,
-        )
+            raise InputError(f"{path}, row {row.number}: {error}") from error
     return links
 
 

@@ -29,7 +29,7 @@ from peermoe.data.note_store import LazySequence, NoteStore
 from peermoe.data.row import Row
 from peermoe.data.table import TableParser
 from peermoe.data.units_row import UnitsRow
-from peermoe.data.visits import IdentifierColumns, VisitIdColumn
+from peermoe.data.visits import IdentifierColumns
 from peermoe.data.workbook import WORKBOOK_SUFFIXES, read_table_text
 from peermoe.errors import InputError
 from peermoe.progress import ProgressCallback, ignore_progress
@@ -169,22 +169,22 @@ class _NoteParser:
     """Accumulates the notes of consecutive parts of one file."""
 
     def __init__(self, path: Path, labels: Sequence[str], note_format: NoteFormat) -> None:
-        self._path = path
-        self._labels = labels
-        self._note_format = note_format
+        self._path, self._labels, self._note_format = path, labels, note_format
         self._parse_label = parse_label = create_label_parser(labels)
         columns = _list_columns(note_format)
         self._table = TableParser(
             path, columns, lambda values: parse_label(values[0]) not in (None, -1), text_index=1
         )
         self._units_row = UnitsRow(path, get_declarations(note_format), text_index=1)
-        self._date_columns = DateColumns(path, columns[:2])
-        self._identifier_columns = IdentifierColumns()
-        self._visit_id_column = VisitIdColumn(note_format.id_column)
+        self._select_other_columns(Row(0, []))
         self._notes = NoteStore()
         self._label_indices, self._keys, self._invalid_row_numbers = array("i"), array("q"), array("i")
         self._row_count, self._first_problem, self._ends_in_note = 0, "", False
         self._value_counts, self._problem_counts = Counter[str](), Counter[tuple[str, str]]()
+
+    def _select_other_columns(self, first_row: Row) -> None:
+        self._date_columns = DateColumns(self._path, _list_columns(self._note_format)[:2], first_row)
+        self._identifiers = IdentifierColumns(self._note_format.id_column, first_row.header, first_row.cells)
 
     def add_text(self, text: str, is_final: bool = False) -> None:
         cells: list[Cell] = []
@@ -214,12 +214,13 @@ class _NoteParser:
             if not note or label_index is None or is_totals_row(row, values[0], label):
                 return None
             if label_index >= 0:
+                if not self._keys:
+                    self._select_other_columns(row)
                 self._notes.append_note(note)
                 self._label_indices.append(label_index)
                 self._keys.append(hash((note, label_index)))
-                self._date_columns.add_row(row.header, row.cells)
-                self._identifier_columns.add_row(row.header, row.cells)
-                self._visit_id_column.add_row(row.header, row.cells)
+                self._date_columns.add_row(row.cells)
+                self._identifiers.add_row(row.cells)
                 return note
         if not self._first_problem:
             self._first_problem = row.problem or _describe_unknown_label(label, values[0], self._labels)
@@ -234,7 +235,7 @@ class _NoteParser:
                 report_invalid_rows(self._path, self._first_problem, self._invalid_row_numbers, note_count)
             )
         problems += self._report_unusable_columns()
-        if self._note_format.id_column and self._visit_id_column.name == "":
+        if self._note_format.id_column and note_count and not self._identifiers.id_column:
             problems.append(
                 f"{self._path}: the header lacks id_column {self._note_format.id_column!r}, so its rows "
                 "neither replace other rows of their visits nor are replaced"
@@ -243,6 +244,7 @@ class _NoteParser:
             timestamps = self._date_columns.compute_timestamps(report_progress)
         except AmbiguousOrderError as error:
             timestamps, problems = {}, [*problems, str(error)]
+        visit_ids, identifiers = self._identifiers.build_keys()
         return Notes(
             self._notes.view_notes(),
             LazySequence(note_count, self._label_indices.__getitem__),
@@ -251,10 +253,10 @@ class _NoteParser:
             self._ends_in_note,
             timestamps,
             np.array(self._keys, np.int64),
-            self._identifier_columns.build_keys(),
+            identifiers,
             self._date_columns.has_visit_dates,
-            self._visit_id_column.name or "",
-            self._visit_id_column.build_keys(),
+            self._identifiers.id_column,
+            visit_ids,
         )
 
     def _report_unusable_columns(self) -> list[str]:
@@ -266,20 +268,6 @@ class _NoteParser:
             for (column, problem), count in self._problem_counts.items()
             if count > max(_TOLERATED_INVALID_ROW_COUNT, _TOLERATED_INVALID_ROW_FRACTION * totals[column])
         ]
-
-
-def parse_notes(
-    path: Path,
-    content: str,
-    labels: Sequence[str],
-    note_format: NoteFormat,
-    report_progress: Callable[[], None] = lambda: None,
-) -> Notes:
-    parser = _NoteParser(path, labels, note_format)
-    for start in range(0, len(content), _PARSE_CHUNK_BYTES):
-        parser.add_text(content[start : start + _PARSE_CHUNK_BYTES])
-        report_progress()
-    return parser.build_notes(report_progress)
 
 
 @dataclass
@@ -318,9 +306,7 @@ class NoteReader:
     def __init__(self, path: Path, labels: Sequence[str], note_format: NoteFormat) -> None:
         # As of the last read, even if that failed.
         self.ends_in_line_break = False
-        self._path = path
-        self._labels = labels
-        self._note_format = note_format
+        self._path, self._labels, self._note_format = path, labels, note_format
         self._prefix: _ParsedPrefix | None = None
 
     def read_notes(self, on_progress: ProgressCallback = ignore_progress) -> Notes:
@@ -358,6 +344,16 @@ class NoteReader:
         if prefix.header_error:
             raise prefix.header_error.with_traceback(None)
         return prefix.parser.build_notes(report_progress)
+
+
+def parse_notes(
+    path: Path,
+    content: str,
+    labels: Sequence[str],
+    note_format: NoteFormat,
+    on_progress: ProgressCallback = ignore_progress,
+) -> Notes:
+    return NoteReader(path, labels, note_format).read_content(content.encode(), on_progress)
 
 
 def read_notes(path: Path, labels: Sequence[str], note_format: NoteFormat) -> Notes:

@@ -4,6 +4,14 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 
+class Title(NamedTuple):
+    """The last non-empty row above a header."""
+
+    number: int = 0
+    values: Sequence[str] = ()
+    cells: Sequence[str] = ()
+
+
 class Row(NamedTuple):
     # The row's first line, counted as an editor does.
     number: int
@@ -15,11 +23,8 @@ class Row(NamedTuple):
     # All of the table's columns, and the row's cell in each.
     header: Sequence[str] = ()
     cells: Sequence[str] = ()
-    is_after_header: bool = False
-    # If `is_after_header`: the values and the cells of the last non-empty row above that header.
-    title_values: Sequence[str] = ()
-    title_cells: Sequence[str] = ()
-    title_number: int = 0
+    # Set only in the first row after a header.
+    title: Title | None = None
     # The row's source if that is one line, and its number of cells before padding.
     line: str = ""
     field_count: int = 0

@@ -3,9 +3,14 @@
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from peermoe.columns import is_missing
+from peermoe.columns.categories import is_prose_column
 from peermoe.data.row import Row
+from peermoe.errors import InputError
+from peermoe.text.tokens import MAX_NAME_LENGTH
+from peermoe.text.vocabulary import WORD_PATTERN, WordKind, find_word_kind, fold_word, is_listed_name
 
 # What reports and SQL clients write below their rows.
 _FOOTER_PATTERN = re.compile(
@@ -18,7 +23,12 @@ _FOOTER_PATTERN = re.compile(
     re.I,
 )
 _PHRASE_PATTERN = re.compile(r"[^\W\d]++(?:[ -][^\W\d]++)*")
-_WORD_PATTERN = re.compile(r"[^\W\d_]{2}")
+_LETTERS_PATTERN = re.compile(r"[^\W\d_]{2}")
+_IDENTIFIER_COLUMN_PATTERN = re.compile(r"(?:patient|visit|encounter)?[ _]?(?:name|id)|patient|mrn", re.I)
+_NAME_KINDS = frozenset([None, WordKind.RARE, WordKind.CLINICAL_COMMON_NAME, WordKind.GENERAL_COMMON_NAME])
+_PLACEHOLDER_WORDS = frozenset(
+    ["adult", "female", "infant", "mr", "mrs", "ms", "patient", "resus", "test", "trauma", "unknown"]
+)
 
 
 def have_equal_format(first: str, second: str) -> bool:
@@ -27,6 +37,23 @@ def have_equal_format(first: str, second: str) -> bool:
         return False
     first_format, second_format = (re.sub(r"\w*\d\w*", "0", cell[:80]) for cell in (first, second))
     return re.sub(" ?[AP]M", "", first_format) == re.sub(" ?[AP]M", "", second_format)
+
+
+def _is_finding(cell: str, previous_cell: str) -> bool:
+    """Whether `cell` is no name or placeholder. `previous_cell` is the name or identifier above it."""
+    words = [] if re.search(r"\d", cell) else WORD_PATTERN.findall(fold_word(cell[:80]))
+    # `Chin` and `Rash` are surnames too, so among names the letter case decides.
+    if not re.search(r"\d", previous_cell) and all(len(word) <= MAX_NAME_LENGTH for word in words):
+        has_equal_case = (cell.isupper(), cell.islower()) == (
+            previous_cell.isupper(),
+            previous_cell.islower(),
+        )
+        if cell.istitle() or (has_equal_case and sum(len(word) > 1 for word in words) == 1):
+            return False
+    kinds = [find_word_kind(word) for word in words if len(word) > 3 or is_listed_name(word)]
+    return (
+        WordKind.CLINICAL in kinds and _NAME_KINDS.isdisjoint(kinds) and _PLACEHOLDER_WORDS.isdisjoint(words)
+    )
 
 
 def _quote_cell(row: Row, index: int) -> str:
@@ -45,19 +72,32 @@ class RowBoundaryCheck:
 
     def __init__(
         self,
+        path: Path,
         delimiter: str,
-        column_count: int,
-        *,
-        text_indices: Sequence[int],
-        label_indices: Sequence[int],
-        title_count: int,
+        header: Sequence[str],
         header_line: str,
+        indices: Sequence[int],
+        text_index: int,
+        title_count: int,
     ) -> None:
-        """`text_indices` are the columns of free text. `title_count` rows may precede a repeated header."""
-        self._delimiter, self._column_count = delimiter, column_count
-        self._text_indices, self._title_count = text_indices, title_count
+        """`indices` are the columns that are read: any label, and from `text_index` on the note's.
+
+        `title_count` rows may precede a repeated header.
+        """
+        self._path, self._delimiter, self._column_count, self._title_count = (
+            path,
+            delimiter,
+            len(header),
+            title_count,
+        )
+        first, *others = indices[text_index:]
+        self._text_indices = [first, *(index for index in others if is_prose_column(header[index]))]
         # Words that have shifted into the label's column are reported as an unknown label.
-        self._label_indices = label_indices
+        self._label_indices = indices[:text_index]
+        self._starts_with_identifier = 0 not in self._text_indices and bool(
+            _IDENTIFIER_COLUMN_PATTERN.fullmatch(header[0].strip())
+        )
+        self._has_margins = not re.search(r"\S{0}|{0}\S".format(re.escape(delimiter)), header_line)
         self._has_padding = f"{delimiter} " in header_line
         self._field_end_pattern = re.compile(rf"{re.escape(delimiter)}(?! )")
         # A row and the lines that may continue it, and their number of fields if they are one row.
@@ -68,9 +108,24 @@ class RowBoundaryCheck:
         self._count_header(header_line)
         self._are_line_breaks_quoted = False
         # An SQL client writes a rule below the header, and omits no cell.
-        self.has_rule = False
+        self._has_rule = False
+        # The length of psql's rule, or 0 in any other layout.
+        self._psql_width = 0
+
+    def add_rule(self, line: str) -> None:
+        self._has_rule = True
+        self._psql_width = len(line) if self._has_margins and re.fullmatch(r"\+?---[-+]*", line) else 0
 
     def add_row(self, row: Row) -> Iterator[Row]:
+        # psql marks a value that continues on the next line in its cell's right margin.
+        if self._psql_width and (
+            re.search(r"[+.]\|", row.line)
+            or (len(row.line.encode()) >= self._psql_width and row.line.endswith(("+", ".")))
+        ):
+            raise InputError(
+                f"{self._path}, row {row.number}: a value continues on the next line of psql's aligned "
+                "layout; export the table with `psql --csv`"
+            )
         self._are_line_breaks_quoted |= not (row.line or row.problem)
         if self.pending_rows and self._may_continue(row):
             self.pending_rows.append(row)
@@ -105,11 +160,13 @@ class RowBoundaryCheck:
         if self._are_line_breaks_quoted or self._column_count == 1:
             return False
         if index not in self._text_indices:
-            return self.has_rule
+            return self._has_rule
         return _quote_cell(row, row.field_count - 1) not in row.line
 
     def _may_continue(self, row: Row) -> bool:
         first = self.pending_rows[0]
+        if not (row.line and self._may_end_inside_note()):
+            return False
         is_short = 0 < row.field_count < self._column_count
         completes_row = self._field_count + row.field_count - 1 == self._column_count
         # Below an identifier, a line in which a space follows each delimiter may be prose.
@@ -118,7 +175,9 @@ class RowBoundaryCheck:
             and self._field_end_pattern.search(first.line)
             and re.search(r"\d", first.cells[0])
         )
-        if not (row.line and (is_short or completes_row or is_prose) and self._may_end_inside_note()):
+        if self._starts_with_identifier and _is_finding(row.cells[0], first.cells[0]):
+            return True
+        if not (is_short or completes_row or is_prose):
             return False
         if 0 in self._text_indices:
             return not _FOOTER_PATTERN.match(first.line)
@@ -133,7 +192,7 @@ class RowBoundaryCheck:
             index
             for index in indices
             if index + 1 not in self._label_indices
-            and _WORD_PATTERN.search(row.cells[index + 1])
+            and _LETTERS_PATTERN.search(row.cells[index + 1])
             and not is_missing(row.cells[index + 1].strip())
             and _quote_cell(row, index) not in row.line
         ]

@@ -11,7 +11,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from peermoe.config import NoteFormat
 from peermoe.data.notes import NoteReader
@@ -43,6 +43,13 @@ _POSTGRESQL_OPTIONS["client_encoding"] = "utf8"
 _POSTGRESQL_TIMEOUT_S = 900.0
 
 
+class QueryResult(NamedTuple):
+    # The rows as CSV.
+    content: bytes
+    # Without the driver's import and the connection, which can take seconds on a busy machine.
+    duration_s: float
+
+
 def _prepare_postgresql(stack: ExitStack, connection: Any, _: object) -> None:
     """Ends `connection` after the timeout, because a frozen server enforces none of its own."""
     from psycopg.types.string import TextLoader
@@ -62,8 +69,8 @@ def _join_lines(value: object) -> object:
     return normalise_text(value) if isinstance(value, str) and ("\n" in value or "\r" in value) else value
 
 
-def fetch_result(note_format: NoteFormat, on_progress: ProgressCallback = ignore_progress) -> bytes:
-    """Return the query's rows as CSV. Raises InputError, which quotes neither the password nor a value."""
+def fetch_result(note_format: NoteFormat, on_progress: ProgressCallback = ignore_progress) -> QueryResult:
+    """Run `sql_query`. Raises InputError, which quotes neither the password nor a value."""
     try:
         import sqlalchemy
     except ImportError:
@@ -88,6 +95,7 @@ def fetch_result(note_format: NoteFormat, on_progress: ProgressCallback = ignore
         if is_postgresql:
             sqlalchemy.event.listen(engine, "connect", partial(_prepare_postgresql, stack), insert=True)
         with stack, engine.connect() as connection:
+            connected_at = time.monotonic()
             for statement in _SESSION_STATEMENTS.get(connection.dialect.name, [_READ_ONLY]):
                 connection.exec_driver_sql(statement)
             connection.execution_options(no_parameters=True, yield_per=_BATCH_ROW_COUNT)
@@ -112,7 +120,7 @@ def fetch_result(note_format: NoteFormat, on_progress: ProgressCallback = ignore
             message = message.replace(password, "***")
         raise InputError(f"sql_query failed: {message}") from None
     output.flush()
-    return content.getvalue()
+    return QueryResult(content.getvalue(), time.monotonic() - connected_at)
 
 
 class SqlSource:
@@ -134,8 +142,7 @@ class SqlSource:
             return
         started_at, query_s = time.monotonic(), 0.0
         try:
-            content = fetch_result(self._note_format, on_progress)
-            query_s = time.monotonic() - started_at
+            content, query_s = fetch_result(self._note_format, on_progress)
             if not _has_content(self.path, content):
                 self.reader.read_content(content, on_progress)
                 # A write that a crash has interrupted leaves notes that no later deletion would reach.

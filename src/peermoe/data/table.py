@@ -4,15 +4,16 @@ import csv
 import io
 import re
 from collections.abc import Callable, Generator, Iterator, Sequence
-from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
-from peermoe.columns.categories import is_prose_column
 from peermoe.columns.quantities import QUANTITIES, identify_column
-from peermoe.data.row import Row
+from peermoe.data.row import Row, Title
 from peermoe.data.row_boundaries import RowBoundaryCheck, describe_extra_fields, have_equal_format
 from peermoe.errors import InputError
+
+# Tells a row's values from a fragment of a multi-line value.
+RowTest = Callable[[list[str]], bool]
 
 MAXIMUM_TITLE_LINE_COUNT = 100
 _MAX_HEADER_LINE_COUNT = 500
@@ -22,8 +23,6 @@ _DELIMITERS = ",;\t|"
 _UNIT_SEPARATOR = "\x1f"
 # What SQL clients and chat programs put around a table: a rule, a code fence or a row count.
 _DECORATION_PATTERN = re.compile(r"(?=.*[-=]{3})[-=+:, ]+|```,*|\(\d+ rows?( affected)?\),*")
-_PSQL_RULE_PATTERN = re.compile(r"\+?---[-+]*")
-_PSQL_MARKER_PATTERN = re.compile(r"[+.]\|")
 
 
 class MissingHeaderError(InputError):
@@ -83,34 +82,20 @@ def find_header(
     )
 
 
-def _read_title_lines(
-    content: io.StringIO, header_number: int, header: list[str]
-) -> tuple[list[str], int, str]:
-    """Return the non-empty lines above the header, the number of the last, and the header's last line."""
-    end = content.tell()
-    content.seek(0)
-    lines = [content.readline()[: csv.field_size_limit()] for _ in range(header_number)]
-    content.seek(end)
-    header_line_count = len(re.split(r"\r\n?|\n", ",".join(header)))
-    titles = {
-        n: line for n, line in enumerate(lines[:-header_line_count], 1) if line.strip(f"{_DELIMITERS} \r\n")
-    }
-    return list(titles.values()), max(titles, default=0), lines[-1]
-
-
-@dataclass(frozen=True)
 class _RowParser:
     """Some writers quote values, and others copy a note's double quotes as they are. This reads both."""
 
-    delimiter: str
-    header: list[str]
-    column_count: int
-    column_indices: list[int]
-    # The normalised name at each of `column_indices`.
-    column_names: list[str]
-    # Matches the spellings of the first, much faster than `normalise_name` does.
-    first_name_pattern: re.Pattern[str]
-    is_valid: Callable[[list[str]], bool] | None
+    def __init__(
+        self, delimiter: str, header: list[str], indices: list[int], is_valid: RowTest | None
+    ) -> None:
+        self.delimiter, self.column_indices, self.is_valid = delimiter, indices, is_valid
+        # A delimiter at the end of the header opens no column; a value below it has been shifted there.
+        self.column_count = max(index for index, name in enumerate(header) if normalise_name(name)) + 1
+        self.header = header[: self.column_count]
+        self.column_names = [normalise_name(header[index]) for index in indices]
+        # Matches the spellings of the first name, much faster than `normalise_name` does.
+        spellings = r"[\W_]*+".join(["", *map(re.escape, self.column_names[0]), ""])
+        self.first_name_pattern = re.compile(rf"{spellings}|\ufeff?{re.escape(header[indices[0]])}", re.I)
 
     def create_reader(self, lines: Iterator[str]) -> Iterator[list[str]]:
         # Strict, because a lenient parser reads the rows after an unbalanced quote as one value.
@@ -123,16 +108,8 @@ class _RowParser:
             return Row(number, [], problem=problem, cells=cells, line=line, field_count=field_count)
         cells += [""] * (self.column_count - len(cells))
         first_cell = cells[0].strip() or next(filter(None, map(str.strip, cells)), "")
-        return Row(
-            number,
-            [cells[index].strip() for index in self.column_indices],
-            first_cell,
-            None,
-            self.header,
-            cells,
-            line=line,
-            field_count=field_count,
-        )
+        values = [cells[index].strip() for index in self.column_indices]
+        return Row(number, values, first_cell, None, self.header, cells, None, line, field_count)
 
     def split_line(self, line: str) -> list[str]:
         """Split one line by itself. Quotes that do not enclose a value are part of the text."""
@@ -260,82 +237,43 @@ class TableParser:
     """Parses consecutive parts of a table. The rows do not depend on where it was split."""
 
     def __init__(
-        self,
-        path: Path,
-        columns: Sequence[str],
-        is_valid: Callable[[list[str]], bool] | None = None,
-        text_index: int = 0,
+        self, path: Path, columns: Sequence[str], is_valid: RowTest | None = None, text_index: int = 0
     ) -> None:
-        """`is_valid` tells a row's values from a fragment of a multi-line value."""
-        self._path = path
-        self._columns = columns
-        self._is_valid = is_valid
+        self._path, self._columns, self._is_valid, self._text_index = path, columns, is_valid, text_index
+        # Both follow from the header.
         self._row_parser: _RowParser | None = None
-        self._text_index = text_index
-        self._detector: RowBoundaryCheck | None = None
-        self._title_values: Sequence[str] = ()
-        self._last_values: Sequence[str] = ()
-        self._title_cells: Sequence[str] = ()
-        self._last_cells: Sequence[str] = ()
-        self._title_number = self._last_number = 0
-        # The length of psql's rule below the header, or 0 in any other layout.
-        self._psql_width = 0
-        self._has_margins = False
+        self._boundaries: RowBoundaryCheck | None = None
+        # The first is set while no row has followed the last header.
+        self._title: Title | None = None
+        self._last_row = Title()
         self._line_number = 1
-        self._is_after_header = True
         self._pending_parts: list[str] = []
 
     @property
     def has_pending_text(self) -> bool:
-        return any(self._pending_parts) or bool(self._detector and self._detector.pending_rows)
+        return any(self._pending_parts) or bool(self._boundaries and self._boundaries.pending_rows)
 
     def parse_text(self, text: str, is_final: bool = False) -> Iterator[Row]:
         """Yield each non-empty row that `text` completes."""
         for row in self._parse_complete_lines(text, is_final):
             assert self._row_parser
-            assert self._detector
-            if not self._row_parser.is_header(row):
-                if self._row_parser.is_content(row):
-                    self._check_psql_line(row)
-                    self._last_values, self._last_cells = tuple(row.values), row.cells
-                    self._last_number = row.number
-                    yield from self._detector.add_row(
-                        row._replace(
-                            is_after_header=True,
-                            title_values=self._title_values,
-                            title_cells=self._title_cells,
-                            title_number=self._title_number,
-                        )
-                        if self._is_after_header
-                        else row
+            assert self._boundaries
+            if self._row_parser.is_header(row):
+                if not self._row_parser.has_same_columns(row):
+                    raise InputError(
+                        f"{self._path}, row {row.number}: a second header has other columns or another "
+                        "order; save the rows from there on as a file of their own"
                     )
-                    self._is_after_header = False
-                elif row.first_cell and self._is_after_header:
-                    self._detector.has_rule = True
-                    is_psql = self._has_margins and _PSQL_RULE_PATTERN.fullmatch(row.line.rstrip())
-                    self._psql_width = len(row.line.rstrip()) if is_psql else 0
-            elif self._row_parser.has_same_columns(row):
-                yield from self._detector.flush_rows(row.line)
-                self._is_after_header, self._title_values = True, self._last_values
-                self._title_cells, self._title_number = self._last_cells, self._last_number
-            else:
-                raise InputError(
-                    f"{self._path}, row {row.number}: a second header has other columns or another order; "
-                    "save the rows from there on as a file of their own"
-                )
-        if is_final and self._detector:
-            yield from self._detector.flush_rows()
-
-    def _check_psql_line(self, row: Row) -> None:
-        """psql marks a value that continues on the next line in its cell's right margin."""
-        if not self._psql_width:
-            return
-        fills_last_margin = len(row.line.encode()) >= self._psql_width and row.line.endswith(("+", "."))
-        if fills_last_margin or _PSQL_MARKER_PATTERN.search(row.line):
-            raise InputError(
-                f"{self._path}, row {row.number}: a value continues on the next line of psql's aligned "
-                "layout; export the table with `psql --csv`"
-            )
+                yield from self._boundaries.flush_rows(row.line)
+                self._title = self._last_row
+            elif self._row_parser.is_content(row):
+                self._last_row = Title(row.number, tuple(row.values), row.cells)
+                yield from self._boundaries.add_row(row._replace(title=self._title) if self._title else row)
+                self._title = None
+            elif row.first_cell and self._title:
+                self._boundaries.add_rule(row.line.rstrip())
+        if is_final and self._boundaries:
+            yield from self._boundaries.flush_rows()
 
     def _parse_complete_lines(self, text: str, is_final: bool) -> Iterator[Row]:
         # A final carriage return may be the first half of a line break.
@@ -364,36 +302,24 @@ class TableParser:
                     f"{self._path}, row {header_number}: the header has more than one column {column!r}"
                 )
         indices = [names.index(normalise_name(column)) for column in self._columns]
-        column_names = [names[index] for index in indices]
-        spellings = r"[\W_]*+".join(["", *map(re.escape, column_names[0]), ""])
-        pattern = re.compile(rf"{spellings}|\ufeff?{re.escape(header[indices[0]])}", re.I)
-        # A delimiter at the end of the header opens no column; a value below it has been shifted there.
-        column_count = max(index for index, name in enumerate(names) if name) + 1
+        parser = _RowParser(delimiter, header, indices, self._is_valid)
         self._line_number = header_number + 1
-        titles, self._title_number, header_line = _read_title_lines(lines, header_number, header)
-        title_cells = _split_header(titles[-1:] or [""], delimiter, is_final=True)[0] + [""] * len(header)
-        self._title_values = [title_cells[index].strip() for index in indices]
-        self._title_cells = title_cells
-        text_index, *other_indices = indices[self._text_index :]
-        text_indices = [text_index, *(index for index in other_indices if is_prose_column(header[index]))]
-        self._detector = RowBoundaryCheck(
-            delimiter,
-            column_count,
-            text_indices=text_indices,
-            label_indices=indices[: self._text_index],
-            title_count=len(titles),
-            header_line=header_line,
+        lines.seek(0)
+        top_lines = [lines.readline()[: csv.field_size_limit()] for _ in range(header_number)]
+        # A wrapped cell adds lines to the header.
+        title_lines = top_lines[: -len(re.split(r"\r\n?|\n", ",".join(header)))]
+        titles = [(n, line) for n, line in enumerate(title_lines, 1) if line.strip(f"{_DELIMITERS} \r\n")]
+        number, line = max(titles, default=(0, ""))
+        cells = _split_header([line], delimiter, is_final=True)[0] + [""] * len(header)
+        self._title = Title(number, [cells[index].strip() for index in indices], cells)
+        self._boundaries = RowBoundaryCheck(
+            self._path, delimiter, parser.header, top_lines[-1], indices, self._text_index, len(titles)
         )
-        self._has_margins = not re.search(r"\S{0}|{0}\S".format(re.escape(delimiter)), header_line)
-        return _RowParser(
-            delimiter, header[:column_count], column_count, indices, column_names, pattern, self._is_valid
-        )
+        return parser
 
 
-def parse_table(
-    path: Path, content: str, columns: Sequence[str], is_valid: Callable[[list[str]], bool] | None = None
-) -> Iterator[Row]:
-    return TableParser(path, columns, is_valid).parse_text(content, is_final=True)
+def parse_table(path: Path, content: str, columns: Sequence[str]) -> Iterator[Row]:
+    return TableParser(path, columns).parse_text(content, is_final=True)
 
 
 def parse_valid_table(path: Path, content: str, columns: Sequence[str]) -> Iterator[Row]:

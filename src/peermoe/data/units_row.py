@@ -19,7 +19,7 @@ from peermoe.columns.declaration import format_option
 from peermoe.columns.quantities import TIME_UNITS
 from peermoe.columns.units import CONCENTRATION, convert_number, get_related_units, normalise_unit
 from peermoe.data.auxiliary_rows import is_totals_row
-from peermoe.data.row import Row
+from peermoe.data.row import Row, Title
 from peermoe.data.table import normalise_name
 from peermoe.errors import InputError
 from peermoe.text import normalise_text
@@ -155,10 +155,10 @@ class UnitsRow:
     def apply_units(self, rows: Iterator[Row]) -> Iterator[Row]:
         """`rows` follow those of the previous call. Raises InputError."""
         for row in rows:
-            if row.is_after_header:
+            if row.title:
                 units, is_units_row = dict[int, str](), self._is_units_row(row)
-                if has_title_units := self._has_title_units(row):
-                    units |= self._read_units(row.title_number, row.title_values)
+                if has_title_units := self._has_title_units(row.title):
+                    units |= self._read_units(row.title.number, row.title.values)
                 # Beside a caption such as `string`, which may be a note, the row is kept.
                 if has_row_units := is_units_row or self._has_captioned_units(row):
                     units |= self._read_units(row.number, row.values)
@@ -168,8 +168,8 @@ class UnitsRow:
                     continue
             if row.values:
                 self._apply_unit_columns(row)
-            for index, unit in self._units.items() if row.values else ():
-                row.values[index] = self._add_unit(row, index, unit)
+                for index, unit in self._units.items():
+                    row.values[index] = self._add_unit(row, index, unit)
             yield row
 
     def _apply_unit_columns(self, row: Row) -> None:
@@ -211,9 +211,9 @@ class UnitsRow:
             if _requires_unit(column)
         )
 
-    def _has_title_units(self, row: Row) -> bool:
+    def _has_title_units(self, title: Title) -> bool:
         """A title may have any word, so a cell must be its column's unit, or unknown and lack a caption."""
-        values, cells = row.title_values, list(map(_normalise_cell, row.title_cells))
+        values, cells = title.values, list(map(_normalise_cell, title.cells))
         if not any(values[self._text_index + 1 :]) or _has_number(values[self._text_index + 1 :]):
             return False
         has_other_words = any(

@@ -29,7 +29,7 @@ from peermoe.http_api.operations import TOKEN_KEY, Operation, build_openapi, get
 from peermoe.http_api.tls import create_tls_context
 from peermoe.http_api.tokens import Scope, Token, TokenStore
 from peermoe.runtime.crash_points import CrashPoint, armed_points
-from peermoe.runtime.loops import run_on_loop, start_loop_thread
+from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.dial import create_listener
 from peermoe.transport.endpoint import Endpoint, PartitionScope
@@ -170,7 +170,7 @@ class HttpServer(Collector):
         self._get_metrics = get_metrics
         self._metrics: Mapping[str, float] = {}
         self._tls_contexts: list[ssl.SSLContext | None] = [None]
-        self._loop = self._node_loop = asyncio.get_running_loop()
+        self.loop = self._node_loop = asyncio.get_running_loop()
 
         @web.middleware
         async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -197,14 +197,17 @@ class HttpServer(Collector):
         )
 
     async def start_serving(
-        self, tasks: TaskOwner, *, has_own_thread: bool = False, listeners: Sequence[socket.socket] = ()
+        self,
+        tasks: TaskOwner,
+        loop: asyncio.AbstractEventLoop | None = None,
+        listeners: Sequence[socket.socket] = (),
     ) -> None:
-        """With `has_own_thread`, a thread-safe operation never waits for the node's event loop.
+        """On another thread's `loop`, which it finally stops, no thread-safe operation waits for the node's.
 
         Other handlers still run on that loop, and use the request's connection only through `run_on_loop`.
         A child passes its parent's `listeners`.
         """
-        self._loop = loop = start_loop_thread("api") if has_own_thread else self._node_loop
+        self.loop = loop = loop or self._node_loop
         # It goes first, so that it also sees the requests that a child forwards.
         self.application.middlewares.insert(0, self._authenticate_connection)
         # A request whose client has disconnected must not count as open, or it could override a refusal.
@@ -229,12 +232,12 @@ class HttpServer(Collector):
         async def update_acceptor() -> None:
             self._acceptor.set_accepting(is_accepting)
 
-        await run_on_loop(self._loop, update_acceptor())
+        await run_on_loop(self.loop, update_acceptor())
 
     async def serve_connection(self, connection: socket.socket) -> None:
         """Answer the requests that the node's child sends through a socket pair."""
         assert self._runner.server
-        await run_on_loop(self._loop, self._loop.connect_accepted_socket(self._runner.server, connection))
+        await run_on_loop(self.loop, self.loop.connect_accepted_socket(self._runner.server, connection))
 
     def collect(self) -> Iterable[Metric]:
         for name, value in {

@@ -7,6 +7,8 @@ the weights without the delta, which can then count again. Every rollback starts
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from peermoe.errors import RefusalError
+from peermoe.ledger.models import get_founding_model
 from peermoe.ledger.records import (
     ContributionLost,
     ContributionSaved,
@@ -22,6 +24,33 @@ from peermoe.ledger.state import LedgerState
 NumberedRecords = Sequence[tuple[int, Record]]
 # Returns every record with the key, oldest first. The answer is complete up to the given sequence.
 RecordLookup = Callable[[str, int], NumberedRecords]
+
+
+class History:
+    """The committed records by lookup key. This class has none, so it refuses every lookup."""
+
+    def find_records(self, key: str, max_sequence: int) -> tuple[NumberedRecords, bool]:
+        """Return the records with `key`, and whether those are all up to `max_sequence`."""
+        return [], False
+
+    def list_records(self, key: str, max_sequence: int) -> NumberedRecords:
+        found, is_complete = self.find_records(key, max_sequence)
+        if not is_complete:
+            raise create_incomplete_error()
+        return found
+
+    def lookup_identity(self, key: str, max_sequence: int) -> tuple[int, ContributionSaved] | None:
+        found, is_complete = self.find_records(key, max_sequence)
+        for sequence, record in found:
+            assert isinstance(record, ContributionSaved)
+            return sequence, record
+        if not is_complete:
+            raise create_incomplete_error()
+        return None
+
+
+def create_incomplete_error() -> RefusalError:
+    return RefusalError("catching_up", "the coordinator is still copying this part of the ledger's history")
 
 
 class DeltaSave(NamedTuple):
@@ -130,7 +159,7 @@ def _find_version_digest(
     version = state.versions[expert].get(number) or find_version_record(
         list_records, expert, number, max_sequence
     )
-    return version.digest if version else state.genesis.initial_digests[expert]
+    return version.digest if version else get_founding_model(state.genesis).initial_digests[expert]
 
 
 def _may_lack_save(state: LedgerState, expert: int, base_digest: str, digest: str) -> bool:

@@ -3,6 +3,7 @@
 import msgspec
 
 from peermoe.blobs.merge_rule import NormHistory
+from peermoe.errors import RefusalError
 from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.ledger.records import BlobDigestMixin
 
@@ -49,6 +50,13 @@ class ReleaseIndex(msgspec.Struct):
     by_name: dict[str, Release] = {}
     # expert -> digest -> version
     versions: dict[int, dict[str, ReleasedVersion]] = {}
+
+    def get_release(self, name: str) -> Release:
+        if name not in self.by_name:
+            raise RefusalError(
+                "unknown_release", f"there is no release named {name[:80]!r}; see `peermoe release`"
+            )
+        return self.by_name[name]
 
     def find_version(self, expert: int, digest: str) -> ReleasedVersion | None:
         versions = self.versions.get(expert)

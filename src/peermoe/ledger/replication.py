@@ -62,6 +62,10 @@ class Replication:
         return self._tail[-1].index
 
     @property
+    def last_sequence(self) -> int:
+        return self._tail[-1].last_sequence
+
+    @property
     def superseded_count(self) -> int:
         """How many witnesses have promised a higher epoch."""
         return sum(progress.promised_epoch > self.epoch for progress in self._progress.values())

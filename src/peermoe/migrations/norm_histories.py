@@ -4,24 +4,6 @@ from peermoe.blobs.merge_rule import NO_HISTORY, NormHistory
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import RecordLookup, find_version_record
 from peermoe.ledger.records import VersionCommitted, VersionRolledBack
-from peermoe.ledger.releases import ReleasedVersion
-from peermoe.ledger.state import LedgerState, Version
-
-
-def list_legacy_targets(state: LedgerState, target: int | str) -> set[tuple[int, int]]:
-    """Return the expert and number of each version of a round or release that has no `norm_history`."""
-    versions: list[tuple[int, Version | ReleasedVersion | None]]
-    if isinstance(target, str):
-        items = release.lineages if (release := state.releases.by_name.get(target)) else []
-        versions = [(item.expert, state.releases.find_version(item.expert, item.digest)) for item in items]
-    else:
-        chains = state.lineages.items()
-        versions = [(chain.expert, state.find_round_version(lineage, target)) for lineage, chain in chains]
-    return {
-        (expert, version.number)
-        for expert, version in versions
-        if expert >= 0 and version and version.number and version.norm_history is None
-    }
 
 
 def find_norm_history(list_records: RecordLookup, expert: int, number: int) -> NormHistory:

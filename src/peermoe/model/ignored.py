@@ -1,16 +1,15 @@
 """Lists the parts of each note that a model did not use, and whether an answer can do without them."""
 
-from collections import defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from peermoe.columns.record import UNFITTED_COLUMN
-from peermoe.model.filtering import Removal
+from peermoe.columns.note_filter import Removal
 from peermoe.model.protocol import Vector
 from peermoe.text import Readability
+from peermoe.text.parsed_text import Reading
 
 AMBIGUOUS_NEGATION: Final = "ambiguous_negation"
 NAME_OR_IDENTIFIER: Final = "name_or_identifier"
@@ -28,12 +27,7 @@ class UntrainedWords(NamedTuple):
 
 
 class ScoredReading(NamedTuple):
-    """The model's output for a note whose author may have meant the opposite polarity of `words`."""
-
-    row: int
-    words: Sequence[str]
-    # Whether this reading negates `words`.
-    is_denial: bool
+    reading: Reading
     probabilities: Vector
     untrained_emergencies: Sequence[str]
 
@@ -41,42 +35,35 @@ class ScoredReading(NamedTuple):
         """`probabilities` are those of the note as the rules read it."""
         index, label_index = int(self.probabilities.argmax()), int(probabilities.argmax())
         # A negated finding can be the emergency, as in `no palpable femoral pulse`.
-        is_different = index < label_index if urgent_indices and not self.is_denial else index != label_index
+        is_different = (
+            index < label_index if urgent_indices and not self.reading.is_denial else index != label_index
+        )
         if not urgent_indices:
             is_different &= np.abs(self.probabilities - probabilities).sum() / 2 >= _MIN_PROBABILITY_SHIFT
-        return is_different or not set(self.words).isdisjoint(" ".join(self.untrained_emergencies).split())
+        return is_different or not set(self.reading.words).isdisjoint(
+            " ".join(self.untrained_emergencies).split()
+        )
 
 
 @dataclass
 class IgnoredInput:
-    # The field and the reason of each part.
+    # The field and the reason of each part. A name is never quoted.
     entries: list[tuple[str, str]] = field(default_factory=list)
-    is_text_unreadable: bool = False
-    # Whether a part that could not be read may hold a finding.
+    # Whether a part that could not be read may hold a finding, and whether even an urgent label is withheld.
     may_hide_finding: bool = False
+    is_unreadable: bool = False
 
+    def add_entry(
+        self, field_name: str, reason: str, may_hide_finding: bool, words: Iterable[str] = ()
+    ) -> None:
+        self.entries.append((field_name, f"{reason}: {' '.join(dict.fromkeys(words))}" if words else reason))
+        self.may_hide_finding |= may_hide_finding
 
-def collect_ignored_input(
-    removals: Sequence[Sequence[Removal]],
-    ignored_cells: Mapping[int, Sequence[tuple[str, str]]],
-    untrained: UntrainedWords,
-    text_field: str,
-) -> dict[int, IgnoredInput]:
-    """Return an entry for each row that was not used in full. A name is never quoted."""
-    rows: dict[int, IgnoredInput] = defaultdict(IgnoredInput)
-    for row, note_removals in enumerate(removals):
-        for field_name, is_cell, result, may_hide_finding in note_removals:
-            ignored = rows[row]
-            if result.unknown_words:
-                ignored.entries.append((field_name, f"{UNKNOWN_WORDS}: {' '.join(result.unknown_words)}"))
-            if result.has_removed_identifier:
-                ignored.entries.append((field_name, NAME_OR_IDENTIFIER))
-            ignored.is_text_unreadable |= result.readability is Readability.UNREADABLE and not is_cell
-            ignored.may_hide_finding |= may_hide_finding
-    for row, cells in ignored_cells.items():
-        rows[row].entries += cells
-        rows[row].may_hide_finding |= any(reason != UNFITTED_COLUMN for _, reason in cells)
-    for row, words in untrained.rows.items():
-        rows[row].entries.append((text_field, f"{UNTRAINED_WORDS}: {' '.join(words)}"))
-        rows[row].may_hide_finding |= row in untrained.unsafe_rows
-    return rows
+    def add_removal(self, removal: Removal, trained_words: Set[str]) -> None:
+        result = removal.result
+        if words := result.unknown_words:
+            self.add_entry(removal.field, UNKNOWN_WORDS, not trained_words.isdisjoint(words), words)
+        if result.has_removed_identifier:
+            self.add_entry(removal.field, NAME_OR_IDENTIFIER, may_hide_finding=False)
+        self.may_hide_finding |= removal.may_hide_finding
+        self.is_unreadable |= result.readability is Readability.UNREADABLE and not removal.is_cell

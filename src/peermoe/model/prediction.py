@@ -1,6 +1,6 @@
 """Turns a trainer's probabilities into answers, or abstentions. Every prediction path goes through here."""
 
-import re
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate
@@ -10,9 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.columns import Note
-from peermoe.columns.record import SEPARATOR, UNREADABLE_VALUE
-from peermoe.model.filtering import TEXT_FIELD, FilteredBatch, Removal
-from peermoe.model.ignored import AMBIGUOUS_NEGATION, IgnoredInput, UntrainedWords, collect_ignored_input
+from peermoe.columns.note_filter import TEXT_FIELD
+from peermoe.columns.record import UNFITTED_COLUMN, UNREADABLE_VALUE, is_empty_text
+from peermoe.model.filtering import FilteredBatch
+from peermoe.model.ignored import AMBIGUOUS_NEGATION, UNTRAINED_WORDS, IgnoredInput
 from peermoe.model.protocol import SHARED, RoutedBatch, Tensors, Trainer, Vector
 
 EMPTY_TEXT: Final = "empty_text"
@@ -22,8 +23,6 @@ UNREADABLE_INPUT: Final = "unreadable_input"
 INVALID_OUTPUT: Final = "invalid_output"
 # The label index of an abstention. It equals no label, so an abstention counts as wrong.
 ABSTAINED: Final = -1
-
-_ALPHANUMERIC_PATTERN: Final = re.compile(r"[^\W_]")
 
 
 @dataclass(frozen=True)
@@ -61,14 +60,6 @@ def parse_rows(rows: Sequence[Mapping[str, Any]], labels: Sequence[str]) -> Pred
     return Predictions(probabilities.reshape(-1, len(labels)), [row.get("abstain_reason") for row in rows])
 
 
-def is_empty_text(note: Note) -> bool:
-    if isinstance(note, str):
-        # `format_note` writes a column without a value as its name and a space.
-        text, *fields = note.split(SEPARATOR)
-        return _ALPHANUMERIC_PATTERN.search(text) is None and all(field.endswith(" ") for field in fields)
-    return is_empty_text(note.text) and not any(cell.text for cell in note.cells)
-
-
 def compute_predictions(
     trainer: Trainer,
     texts: Sequence[Note],
@@ -83,15 +74,10 @@ def compute_predictions(
     each text. Without it, a text is refused if it reads only initial weights, unless the
     network was restored from an export.
     """
-    trainer_batch = batch
-    removals: Sequence[Sequence[Removal]] = ()
-    unusable_cells: Mapping[int, Sequence[tuple[str, str]]] = {}
-    if isinstance(batch, FilteredBatch):
-        texts, trainer_batch, removals = batch.texts, batch.trainer_batch, batch.removals
-        unusable_cells = batch.unusable_cells
+    filtered = batch if isinstance(batch, FilteredBatch) else FilteredBatch(texts, batch, {}, set())
     reasons: Sequence[str | None]
     if find_reasons := getattr(trainer, "find_abstain_reasons", None):
-        reasons = find_reasons(trainer_batch, shared, experts)
+        reasons = find_reasons(filtered.trainer_batch, shared, experts)
     elif SHARED in initial_experts and not getattr(trainer, "is_restored", False):
         is_untrained = set(initial_experts).issuperset
         reasons = [UNTRAINED_MODEL if is_untrained(route) else None for route in batch.experts]
@@ -99,46 +85,64 @@ def compute_predictions(
         reasons = [None] * len(texts)
     probabilities = trainer.predict_batch(batch, shared, experts)
     reasons = [
-        EMPTY_TEXT if is_empty_text(text) else reason for text, reason in zip(texts, reasons, strict=True)
+        EMPTY_TEXT if is_empty_text(text) else reason
+        for text, reason in zip(filtered.texts, reasons, strict=True)
     ]
     if not (is_finite := np.isfinite(probabilities).all(axis=1, keepdims=True)).all():
         # JSON has no NaN, and `argmax` would select the first label.
         probabilities = np.where(is_finite, probabilities, np.float32(1 / probabilities.shape[1]))
         for row in np.flatnonzero(~is_finite).tolist():
             reasons[row] = reasons[row] or INVALID_OUTPUT
-    text_field = getattr(trainer, "text_field", TEXT_FIELD)
-    find_untrained = getattr(trainer, "find_untrained_words", None)
-    ignored_rows = collect_ignored_input(
-        removals,
-        getattr(trainer_batch, "ignored_cells", unusable_cells),
-        find_untrained(trainer_batch, texts, shared) if find_untrained else UntrainedWords(),
-        text_field,
+    urgent_indices, ignored = (
+        getattr(trainer, "urgent_indices", ()),
+        _collect_ignored_input(trainer, filtered, shared),
     )
-    for row, columns in batch.unread_columns.items() if isinstance(batch, FilteredBatch) else ():
-        ignored = ignored_rows.setdefault(row, IgnoredInput())
-        ignored.entries += [(column, UNREADABLE_VALUE) for column in dict.fromkeys(columns)]
-        ignored.may_hide_finding = True
-    urgent_indices = getattr(trainer, "urgent_indices", ())
-    if isinstance(batch, FilteredBatch) and (
-        score_readings := getattr(trainer, "score_other_readings", None)
-    ):
-        for reading in score_readings(trainer_batch, texts, batch.list_removal_neighbours(), shared, experts):
-            row = reading.row
-            if not reasons[row] and reading.contradicts_label(probabilities[row], urgent_indices):
-                entry = text_field, f"{AMBIGUOUS_NEGATION}: {' '.join(dict.fromkeys(reading.words))}"
-                ignored = ignored_rows.setdefault(row, IgnoredInput())
-                ignored.entries.append(entry)
-                ignored.may_hide_finding = True
+    if filtered is batch and (score_readings := getattr(trainer, "score_other_readings", None)):
+        neighbours = [""] * len(texts)
+        for row, report in filtered.reports.items():
+            neighbours[row] = " ".join(removal.result.removal_neighbours for removal in report.removals)
+        for scored in score_readings(filtered.trainer_batch, filtered.texts, neighbours, shared, experts):
+            row, words, is_denial, *_ = scored.reading
+            if not reasons[row] and scored.contradicts_label(probabilities[row], urgent_indices):
+                ignored[row].add_entry(_get_text_field(trainer), AMBIGUOUS_NEGATION, True, words)
                 # An urgent label must not rest only on a finding that the author may have denied.
-                if reading.is_denial and reading.probabilities.argmax() not in urgent_indices:
-                    reasons[row] = UNREADABLE_INPUT
-    for row, ignored in ignored_rows.items():
+                ignored[row].is_unreadable |= (
+                    is_denial and scored.probabilities.argmax() not in urgent_indices
+                )
+    for row, item in ignored.items():
         # An urgent label stands on what was read. Any other could be wrong because of what was not.
-        if ignored.is_text_unreadable or (
-            ignored.may_hide_finding and probabilities[row].argmax() not in urgent_indices
+        if item.is_unreadable or (
+            item.may_hide_finding and probabilities[row].argmax() not in urgent_indices
         ):
             reasons[row] = reasons[row] or UNREADABLE_INPUT
-    return Predictions(probabilities, reasons, {row: item.entries for row, item in ignored_rows.items()})
+    return Predictions(probabilities, reasons, {row: item.entries for row, item in ignored.items()})
+
+
+def _get_text_field(trainer: Trainer) -> str:
+    return getattr(trainer, "text_field", TEXT_FIELD)
+
+
+def _collect_ignored_input(
+    trainer: Trainer, batch: FilteredBatch, shared: Tensors
+) -> dict[int, IgnoredInput]:
+    rows = defaultdict[int, IgnoredInput](IgnoredInput)
+    for row, report in batch.reports.items():
+        for removal in report.removals:
+            rows[row].add_removal(removal, batch.trained_words)
+    unusable_cells = {row: report.unusable_cells for row, report in batch.reports.items()}
+    for row, cells in getattr(batch.trainer_batch, "ignored_cells", unusable_cells).items():
+        for column, reason in cells:
+            rows[row].add_entry(column, reason, reason != UNFITTED_COLUMN)
+    if find_untrained := getattr(trainer, "find_untrained_words", None):
+        untrained = find_untrained(batch.trainer_batch, batch.texts, shared)
+        for row, words in untrained.rows.items():
+            rows[row].add_entry(
+                _get_text_field(trainer), UNTRAINED_WORDS, row in untrained.unsafe_rows, words
+            )
+    for row, report in batch.reports.items():
+        for column in dict.fromkeys(report.unread_columns):
+            rows[row].add_entry(column, UNREADABLE_VALUE, may_hide_finding=True)
+    return rows
 
 
 def concatenate_predictions(parts: Sequence[Predictions], label_count: int) -> Predictions:

@@ -465,8 +465,8 @@ class Head(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=Fal
     missed_steps: tuple[Step, ...] = ()
     # This many of the first holders have similar uplinks, and share the downloads.
     fast_holder_count: int = 1
-    # If all holders are slow: the relay that downloads from them, and serves the other relays.
-    gateway: Peer | None = None
+    # If the holders alone would be slow: the relays that download from them, and serve the other relays.
+    gateways: tuple[Peer, ...] = ()
     # None if the version is held as its weights file.
     package_digest: Digest | None = None
     package_size: Count = 0
@@ -607,6 +607,8 @@ class StartSum(_Message, frozen=True):
     """The roots are about to request this partial sum."""
 
     node: SumNode
+    # Set for a root, which adds this batch to the early sum of the merge with that step topic.
+    topic: bytes = b""
 
 
 class Replicate(_Message, frozen=True):

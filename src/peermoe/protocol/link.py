@@ -9,6 +9,9 @@ import zstandard
 from peermoe.http_api.tokens import TokenSet
 from peermoe.ledger.losses import Evidence
 
+# Only the event loop's thread uses them. Creating one costs more than a frame does.
+_COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(1), zstandard.ZstdDecompressor()
+
 
 class _LinkMessage(msgspec.Struct, frozen=True, tag=True):
     pass
@@ -73,18 +76,18 @@ CoordinatorLinkMessage = Active | Standby | RequestDigests | CompressedFrame | A
 
 
 def is_link_message(body: bytes) -> bool:
-    return body[:1] >= b"\x80" and body[:1] <= b"\x8f"
+    return b"\x80" <= body[:1] <= b"\x8f"
 
 
 def compress_frame(messages: object) -> bytes:
     """For frames that are mostly hexadecimal digests and repeated names."""
-    return zstandard.compress(msgspec.msgpack.encode(messages), 1)
+    return _COMPRESSOR.compress(msgspec.msgpack.encode(messages))
 
 
 def decompress_frame(frame: bytes, max_bytes: int) -> bytes:
     try:
         if not 0 <= (size := zstandard.frame_content_size(frame)) <= max_bytes:
             raise msgspec.DecodeError(f"the frame's content size is {size}; expected 0 to {max_bytes} bytes")
-        return zstandard.decompress(frame)
+        return _DECOMPRESSOR.decompress(frame)
     except zstandard.ZstdError as error:
         raise msgspec.DecodeError(str(error)) from error

@@ -12,6 +12,7 @@ import mmap
 import os
 import sys
 import threading
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -28,7 +29,7 @@ logger = logging.getLogger(__name__)
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _SHUTDOWN_TIMEOUT_S = 20.0
-_HEAP_TRIM_PERIOD_S = 2.0
+_HEAP_TRIM_PERIOD_S, _HEAP_TRIM_CPU_S = 2.0, 0.02
 # Free pages that stay resident. A round's temporary arrays would otherwise fault again, at 2 to 5 us a page.
 _SPARE_HEAP_BYTES = 24 << 20
 
@@ -115,9 +116,13 @@ def _measure_unallocated_bytes(library: ctypes.CDLL) -> float:
 
 async def _trim_heap_periodically() -> None:
     """glibc returns only the top of its heap, so a node would keep the pages of its highest peak."""
-    library, baseline_bytes = ctypes.CDLL(None), -math.inf
+    library, baseline_bytes, measured_cpu_s = ctypes.CDLL(None), -math.inf, 0.0
     while hasattr(library, "malloc_trim"):
         await asyncio.sleep(_HEAP_TRIM_PERIOD_S)
+        # A measurement would be a quarter of an idle node's work, whose heap does not change.
+        if time.process_time() < measured_cpu_s + _HEAP_TRIM_CPU_S:
+            continue
+        measured_cpu_s = time.process_time()
         if not _measure_unallocated_bytes(library) < baseline_bytes + _SPARE_HEAP_BYTES:
             library.malloc_trim(0)
             baseline_bytes = _measure_unallocated_bytes(library)

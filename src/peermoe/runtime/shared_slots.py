@@ -1,12 +1,13 @@
 """Values in memory that a process shares with its child. A reader takes no lock, and needs no system call."""
 
+import contextlib
 import mmap
 import os
 import pickle
 import struct
 import time
-from collections.abc import Callable
-from typing import Any, Final, Generic, NamedTuple, TypeVar
+from collections.abc import Callable, Iterator
+from typing import Any, Final, Generic, TypeVar
 
 from blake3 import blake3
 
@@ -19,16 +20,6 @@ _PENDING_HEADER: Final = _HEADER.pack(0, b"pending")
 _RETRY_DELAY_S, _MAX_ATTEMPT_COUNT = 0.0001, 100
 
 
-class PackedValue(NamedTuple):
-    header: bytes
-    content: bytes
-
-
-def pack_value(value: object) -> PackedValue:
-    content = pickle.dumps(value)
-    return PackedValue(_HEADER.pack(len(content), blake3(content).digest()), content)
-
-
 class SharedSlots:
     """Each slot has one writer at a time, and is None at first. Only written bytes use memory."""
 
@@ -38,18 +29,20 @@ class SharedSlots:
         self._memory = mmap.mmap(descriptor, 0)
         self._slot_bytes = len(self._memory) // slot_count
 
-    def mark_pending(self, index: int) -> None:
-        """Make readers wait for the next value."""
+    @contextlib.contextmanager
+    def replace_value(self, index: int, value: object) -> Iterator[None]:
+        """Readers wait during the body, and then get `value`. One that exceeds the slot is read as None."""
+        content = pickle.dumps(value)
+        header = _HEADER.pack(len(content), blake3(content).digest())
         self._write_bytes(index, 0, _PENDING_HEADER)
+        yield
+        if is_stored := _HEADER.size + len(content) <= self._slot_bytes:
+            self._write_bytes(index, _HEADER.size, content)
+        self._write_bytes(index, 0, header if is_stored else _EMPTY_HEADER)
 
     def write_value(self, index: int, value: object) -> None:
-        self.write_packed(index, pack_value(value))
-
-    def write_packed(self, index: int, packed: PackedValue) -> None:
-        """A value that exceeds the slot is read as None."""
-        if is_stored := _HEADER.size + len(packed.content) <= self._slot_bytes:
-            self._write_bytes(index, _HEADER.size, packed.content)
-        self._write_bytes(index, 0, packed.header if is_stored else _EMPTY_HEADER)
+        with self.replace_value(index, value):
+            pass
 
     def read_header(self, index: int) -> bytes:
         """Return bytes that change whenever the value does."""

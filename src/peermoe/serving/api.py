@@ -146,33 +146,31 @@ async def stream_parts(
 class PredictionApi:
     def __init__(
         self,
-        spec: ModelSpec,
+        get_spec: Callable[[Channel | None], ModelSpec],
         predictor: Predictor,
-        select_latest: Callable[[Mapping[int, int]], Awaitable[Bundle]],
-        select_approved: Callable[[Channel | None], Awaitable[Bundle | None]],
+        select_bundle: Callable[[Channel | None, Mapping[int, int]], Awaitable[Bundle]],
         note_format: NoteFormat | None = None,
         select_stale: Callable[[Channel | None], Awaitable[Bundle | None]] | None = None,
+        delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None,
     ) -> None:
-        """`select_latest` raises RefusalError unless its bundle is at the given minimum versions.
+        """`get_spec` returns the model that would answer in a channel.
 
-        `select_approved` returns None for the channel `latest`. `select_stale` returns a channel's stored
-        bundle, while the channel has no other.
+        `select_bundle` raises RefusalError if the channel is `latest` and below the minimum versions.
+        `select_stale` returns a channel's stored bundle, while the channel has no other. `delegate_request`
+        returns another process's answer to a body for which this one lacks a part of the model.
         """
-        self.predictor = predictor
-        # Returns another process's answer to a body for which this one lacks a part of the model.
-        self.delegate_request: Callable[[web.Request, bytearray], Awaitable[bytes]] | None = None
-        # Returns the model that would answer in a channel.
-        self.get_spec: Callable[[Channel | None], ModelSpec] = lambda _: spec
+        self._predictor = predictor
+        self._delegate_request = delegate_request
+        self._get_spec = get_spec
         self._select_stale = select_stale
-        self._spec = spec
         self._note_format = note_format or NoteFormat()
-        self._bound_formats = {spec.get_columns(): bind_columns(self._note_format, spec.get_columns())}
-        self._select_latest = select_latest
-        self._select_approved = select_approved
+        columns = get_spec("latest").get_columns()
+        self._bound_formats = {columns: bind_columns(self._note_format, columns)}
+        self._select_served = select_bundle
         self._large_request_lock = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
-        hooks = CdsHooksApi(lambda: self._get_note_format(self.get_spec(None)), self._predict_content)
+        hooks = CdsHooksApi(lambda: self._get_note_format(self._get_spec(None)), self._predict_content)
         return [
             web.post("/v1/predict", self.answer_request),
             web.get("/v1/schema", self._get_schema),
@@ -208,16 +206,17 @@ class PredictionApi:
             raise RefusalError("bad_request", "the body must have either `texts` or `records`")
         try:
             bundle, is_stale = await self._select_bundle(body)
-            texts = await self._collect_texts(body, bundle.spec or self._spec)
-            return await self.predictor.predict_texts(texts, bundle, is_stale if body.allow_stale else None)
+            texts = await self._collect_texts(body, bundle.spec)
+            return await self._predictor.predict_texts(texts, bundle, is_stale if body.allow_stale else None)
         except RefusalError as error:
-            if not (self.delegate_request and error.code == "catching_up"):
+            if not (self._delegate_request and error.code == "catching_up"):
                 raise
-        return [await self.delegate_request(request, content)]
+        return [await self._delegate_request(request, content)]
 
     async def _select_bundle(self, body: _PredictFields) -> tuple[Bundle, bool]:
         """Also return whether it is stale."""
-        requested = {parse_expert(self._spec, key): version for key, version in body.min_versions.items()}
+        spec = self._get_spec("latest")
+        requested = {parse_expert(spec, key): version for key, version in body.min_versions.items()}
 
         def get_min_versions(channel: Channel) -> Mapping[int, int]:
             return requested if body.min_versions_channel in (None, channel) else {}
@@ -225,13 +224,10 @@ class PredictionApi:
         stale = await self._select_stale(body.channel) if body.allow_stale and self._select_stale else None
         if stale and stale.has_versions(get_min_versions(stale.channel)):
             return stale, True
-        if (approved := await self._select_approved(body.channel)) is None:
-            return await self._select_latest(get_min_versions("latest")), False
-        if not approved.has_versions(get_min_versions("approved")):
-            version, min_version = approved.get_version(SHARED), max(requested.values())
-            message = f"the approved model is at version {version} here, below {min_version}"
-            raise RefusalError("catching_up", message)
-        return approved, False
+        bundle = await self._select_served(body.channel, get_min_versions("latest"))
+        if bundle.promotion:
+            bundle.check_versions(get_min_versions("approved"))
+        return bundle, False
 
     async def _collect_texts(self, body: _LazyPredictBody, spec: ModelSpec) -> Sequence[Note]:
         if body.records is None:
@@ -268,7 +264,7 @@ class PredictionApi:
         is_thread_safe=True,
     )
     async def _get_schema(self, request: web.Request) -> web.Response:
-        spec = self.get_spec(decode_query(request, _SchemaQuery).channel)
+        spec = self._get_spec(decode_query(request, _SchemaQuery).channel)
         schema = {"labels": spec.labels, "columns": spec.columns or ()}
         fields = msgspec.structs.asdict(self._get_note_format(spec))
         # The URL may have a password.

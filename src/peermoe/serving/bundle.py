@@ -4,7 +4,9 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from peermoe.columns import Note
+from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import Promotion
+from peermoe.ledger.records import format_expert
 from peermoe.model.export import stream_model_file
 from peermoe.model.layout import ModelLayout
 from peermoe.model.prediction import Predictions, compute_predictions
@@ -17,6 +19,7 @@ from peermoe.serving.versions import LazyTensors, ServedVersion
 class Bundle(NamedTuple):
     """It never changes, so any thread may keep reading it. A channel serves by replacing its reference."""
 
+    spec: ModelSpec
     # The tensors of SHARED include the frozen ones.
     versions: Mapping[int, ServedVersion]
     # It predicts with `personal`, and is never fitted again.
@@ -26,8 +29,6 @@ class Bundle(NamedTuple):
     initial_experts: Collection[int]
     # None in the channel `latest`.
     promotion: Promotion | None = None
-    # Set at a clinic, whose channels can have different models.
-    spec: ModelSpec | None = None
     # Whether its weights never leave the memory, so that a small request may run on the event loop.
     is_inline: bool = False
 
@@ -37,6 +38,12 @@ class Bundle(NamedTuple):
 
     def has_versions(self, min_versions: Mapping[int, int]) -> bool:
         return all(self.get_version(expert) >= version for expert, version in min_versions.items())
+
+    def check_versions(self, min_versions: Mapping[int, int]) -> None:
+        for expert, minimum in min_versions.items():
+            if (version := self.get_version(expert)) < minimum:
+                subject = "the approved model" if self.promotion else f"expert {format_expert(expert)}"
+                raise RefusalError("catching_up", f"{subject} is at version {version} here, below {minimum}")
 
     def get_version(self, expert: int) -> int:
         """Return the number that the expert has in the bundle's channel."""

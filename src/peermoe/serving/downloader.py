@@ -1,7 +1,6 @@
 """Downloads one update through the clinic's relays, and installs it in the weight store."""
 
 import asyncio
-from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 
 from peermoe.blobs.codec import Buffer
@@ -15,9 +14,6 @@ from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.updates import Update, choose_sources
 from peermoe.serving.versions import ServedVersion
 from peermoe.serving.weights import WeightStore
-
-# Small experts are installed on the event loop, which must get back to requests within a millisecond.
-_INSTALLS_PER_ITERATION = 8
 
 
 class Downloader:
@@ -35,7 +31,6 @@ class Downloader:
         self._cached_bytes = 0
         # expert -> step digest -> the download that its next update uses
         self._held_steps: dict[int, dict[str, Transfer]] = {}
-        self._downloaded: deque[tuple[Update, list[Transfer]]] = deque()
         self._loop = asyncio.get_running_loop()
         exchange.find_cached = self._cached_steps.get
         self.name = exchange.endpoint.identity.name
@@ -57,11 +52,8 @@ class Downloader:
         def count_transfer(_: Transfer | None) -> None:
             nonlocal remaining_count
             remaining_count -= 1
-            if remaining_count:
-                return
-            if not self._downloaded:
-                self._loop.call_soon(self._install_downloaded)
-            self._downloaded.append((update, transfers))
+            if not remaining_count:
+                self._loop.call_soon(self._install_update, update, transfers)
 
         for transfer in transfers:
             transfer.add_done_callback(count_transfer)
@@ -96,20 +88,15 @@ class Downloader:
             sources.insert(1, list_sources(route, name)[0]._replace(is_backup_relay=True))
         return sources
 
-    def _install_downloaded(self) -> None:
-        for _ in range(min(len(self._downloaded), _INSTALLS_PER_ITERATION)):
-            update, transfers = self._downloaded.popleft()
-            if error := next(filter(None, (transfer.error for transfer in transfers)), None):
-                if update.steps and any(peer.name == self.name for peer in update.head.holders):
-                    # No other holder may answer that the steps are gone, and the package is on this disk.
-                    error = RefusalError("not_found", str(error))
-                self._on_finished(update, error)
-            else:
-                self._install_update(update, [transfer.data for transfer in transfers])
-        if self._downloaded:
-            self._loop.call_soon(self._install_downloaded)
+    def _install_update(self, update: Update, transfers: Sequence[Transfer]) -> None:
+        if error := next(filter(None, (transfer.error for transfer in transfers)), None):
+            if update.steps and any(peer.name == self.name for peer in update.head.holders):
+                # No other holder may answer that the steps are gone, and the package is on this disk.
+                error = RefusalError("not_found", str(error))
+            self._on_finished(update, error)
+            return
+        blobs = [transfer.data for transfer in transfers]
 
-    def _install_update(self, update: Update, blobs: Sequence[Buffer]) -> None:
         def install_blobs() -> ServedVersion | RefusalError:
             try:
                 return self._store.install_update(update, blobs)

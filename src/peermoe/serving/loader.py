@@ -107,6 +107,14 @@ class PackageLoader:
             package, package.id.digest, lambda: self._packages.materialise_weights(package.expert, content)
         )
 
+    def materialise_weights(self, package: Package) -> Buffer:
+        """Like `load_weights`, for a caller that keeps the result outside the cache."""
+        content = self.load_package(package).content
+        try:
+            return self._packages.materialise_weights(package.expert, content)
+        except ValueError as cause:
+            raise self._report_damage(package, cause) from None
+
     def load_compact_package(self, package: Package) -> Buffer:
         return self.load_base(package, accepts_package=bool(self._read_factored) and package.expert >= 0)
 
@@ -150,14 +158,16 @@ class PackageLoader:
                 entry = entry or Entry(compute_content())
             try:
                 entry = entry or Entry(compute_content())
-            except ValueError as cause:
-                error = RefusalError(
-                    "corrupt_blob", f"expert {format_expert(expert)} cannot be read: {cause}"
-                )
+            except ValueError as error:
+                cause = error
             else:
                 self.cache_entry(expert, digest, entry)
                 return entry
-        with self.locks[expert]:
-            package.damage = error
-            self._on_damage(package, error)
-        raise RefusalError("catching_up", f"{error}; it is being downloaded again")
+        raise self._report_damage(package, cause)
+
+    def _report_damage(self, package: Package, cause: ValueError) -> RefusalError:
+        subject = f"expert {format_expert(package.expert)}"
+        with self.locks[package.expert]:
+            package.damage = RefusalError("corrupt_blob", f"{subject} cannot be read: {cause}")
+            self._on_damage(package, package.damage)
+        return RefusalError("catching_up", f"{package.damage}; it is being downloaded again")

@@ -20,7 +20,7 @@ from peermoe.serving import refresh_events as events
 from peermoe.serving.downloader import Downloader
 from peermoe.serving.refresh import MAX_FAILURE_COUNT, RefreshCore, is_rollback
 from peermoe.serving.updates import Update
-from peermoe.serving.versions import ServedVersion, StoredVersion
+from peermoe.serving.versions import ServedVersion, StoredVersion, add_frozen_tensors
 from peermoe.serving.weights import WeightStore
 
 _WORKER_NICENESS, _BACKGROUND_NICENESS = 5, 10
@@ -339,8 +339,7 @@ class LocalModel:
             return versions
         shared, known = versions[SHARED], self._shared_with_frozen
         if not (known and known.digest == shared.digest):
-            tensors = {**versions[FROZEN].tensors, **shared.tensors}
-            self._shared_with_frozen = known = shared._replace(tensors=tensors)
+            self._shared_with_frozen = known = add_frozen_tensors(versions)[SHARED]
         return {**versions, SHARED: shared._replace(tensors=known.tensors)}
 
     def get_shared_digest(self) -> str | None:

@@ -70,7 +70,7 @@ class OfflineServer:
         with model_file.open("rb") as file:
             self._sha256 = hashlib.file_digest(file, "sha256").hexdigest()
         self._path = model_file.absolute()
-        self._predictor = Predictor(model.spec.labels, HOST_ENVIRONMENT)
+        self._predictor = Predictor(HOST_ENVIRONMENT)
 
     def adopt_renumbered_promotion(self, state_directory: Path) -> None:
         """A promotion for another clinic gives this clinic's unchanged model a higher version."""
@@ -119,11 +119,7 @@ class OfflineServer:
         async def start_server(tasks: TaskOwner) -> None:
             server = HttpServer(config, self._get_metrics, tokens)
             prediction = PredictionApi(
-                self._model.spec,
-                self._predictor,
-                self._select_latest,
-                self._select_approved,
-                self._note_format,
+                lambda _: self._model.spec, self._predictor, self._select_bundle, self._note_format
             )
             server.application.add_routes(
                 [*prediction.list_routes(), web.get("/v1/status", self._get_status)]
@@ -138,27 +134,17 @@ class OfflineServer:
 
         run_process(start_server)
 
-    async def _select_approved(self, channel: Channel | None) -> Bundle | None:
-        model = self._model
-        if channel not in (None, "approved" if model.promotion else "latest"):
-            code = "not_promoted" if channel == "approved" else "approved_only"
-            raise RefusalError(code, f"{self._path.name} is not an export of the channel `{channel}`")
-        return self._create_bundle() if model.promotion else None
-
-    def _create_bundle(self) -> Bundle:
+    async def _select_bundle(self, channel: Channel | None, min_versions: Mapping[int, int]) -> Bundle:
         model = self._model
         promotion = Promotion(*model.promotion) if model.promotion else None
-        return Bundle(self._versions, model.trainer, model.personal, model.initial_experts, promotion)
-
-    async def _select_latest(self, min_versions: Mapping[int, int]) -> Bundle:
-        for expert, min_version in min_versions.items():
-            if (version := self._versions[expert].version) < min_version:
-                raise RefusalError(
-                    "catching_up",
-                    f"expert {format_expert(expert)} is at version {version} in {self._path.name}, "
-                    f"below {min_version}",
-                )
-        return self._create_bundle()
+        bundle = Bundle(
+            model.spec, self._versions, model.trainer, model.personal, model.initial_experts, promotion
+        )
+        if channel not in (None, bundle.channel):
+            code = "not_promoted" if channel == "approved" else "approved_only"
+            raise RefusalError(code, f"{self._path.name} is not an export of the channel `{channel}`")
+        bundle.check_versions({} if promotion else min_versions)
+        return bundle
 
     async def _get_metrics(self) -> dict[str, float]:
         return {

@@ -25,8 +25,10 @@ _COST_LIMITS = (8 << 10, 32 << 10, 128 << 10)
 _MAX_BATCH_COST = 192 << 10
 # One request may wait for a cold expert while others pass it.
 _INTERACTIVE_THREAD_COUNT = 3
+# Of a clinic's event loop, relative to interactive predictions. See journal/prediction-isolation.md.
+NODE_NICENESS = 5
 # Just above that of a round's training.
-_BULK_NICENESS = 5
+_BULK_NICENESS = NODE_NICENESS + 5
 
 
 @contextlib.contextmanager
@@ -45,10 +47,8 @@ def redact_trainer_errors() -> Iterator[None]:
 
 
 class Predictor:
-    def __init__(self, labels: Sequence[str], environment: Environment) -> None:
-        """`labels` are those of a bundle without a `spec`."""
+    def __init__(self, environment: Environment) -> None:
         self.note_count = 0
-        self._labels = labels
         self._workers = [
             environment.create_worker("predictor", _INTERACTIVE_THREAD_COUNT),
             *(
@@ -84,7 +84,7 @@ class Predictor:
             batch, predictions = bundle.predict_notes(texts)
             experts = map(int, set[int]().union(*batch.experts))
             references = {e: {"expert": e, "version": bundle.get_version(e)} for e in experts}
-            rows = predictions.format_rows(bundle.spec.labels if bundle.spec else self._labels)
+            rows = predictions.format_rows(bundle.spec.labels)
             for row, route in zip(rows, batch.experts, strict=True):
                 row["experts"] = [references[expert] for expert in route]
             return msgspec.json.encode(rows)[1:-1]

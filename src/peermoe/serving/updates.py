@@ -67,10 +67,13 @@ def plan_update(
 
 def choose_sources(head: Head, path: tuple[Peer, ...], own_name: str) -> Sources:
     """`path` lists the clinic's relays. Every route to a gateway ends there, so that none forms a cycle."""
-    if head.gateway and head.gateway.name == own_name:
+    if any(gateway.name == own_name for gateway in head.gateways):
         path = ()
-    elif head.gateway:
-        path = (*itertools.takewhile(lambda relay: relay != head.gateway, path), head.gateway)
+    elif head.gateways:
+        # A relay and its clinics choose the same one.
+        index = zlib.crc32((path[-1].name if path else own_name).encode()) % len(head.gateways)
+        gateway = next(filter(head.gateways.__contains__, path), head.gateways[index])
+        path = (*itertools.takewhile(lambda relay: relay != gateway, path), gateway)
     count = head.fast_holder_count
     first = zlib.crc32(own_name.encode()) % max(count, 1)
     return Sources(path, head.holders[first:count] + head.holders[:first] + head.holders[count:])

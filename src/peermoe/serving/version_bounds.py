@@ -14,7 +14,7 @@ from peermoe.ledger.records import format_expert
 from peermoe.runtime.tasks import TaskOwner, Worker
 from peermoe.serving.versions import ServedVersion
 from peermoe.storage.cache import CacheDirectory
-from peermoe.storage.cached_record import RecordWriter, encode_record, has_valid_digest, read_record
+from peermoe.storage.cached_record import encode_record, has_valid_digest, read_record
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +22,8 @@ BOUNDS_DIRECTORY_NAME: Final = "served"
 _FILE_NAME: Final = "v1.bounds"
 # What `peermoe serve` has served at the clinic's address since the clinic last served a new version.
 _REPLACEMENT_FILE_NAME: Final = "v1.replacement"
+# A write that takes longer counts as stalled, and nothing waits for writes until it ends.
+_WRITE_TIMEOUT_S: Final = 0.25
 
 
 class VersionBounds(msgspec.Struct, frozen=True):
@@ -43,14 +45,13 @@ class VersionBounds(msgspec.Struct, frozen=True):
         return None
 
 
-def read_bounds(state_directory: Path) -> VersionBounds:
+def read_bounds(state_directory: Path, file_name: str = _FILE_NAME) -> VersionBounds:
     directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
-    return read_record(directory, _FILE_NAME, VersionBounds) or VersionBounds()
+    return read_record(directory, file_name, VersionBounds) or VersionBounds()
 
 
 def read_replacement_bounds(state_directory: Path) -> VersionBounds:
-    directory = CacheDirectory(state_directory / BOUNDS_DIRECTORY_NAME)
-    return read_record(directory, _REPLACEMENT_FILE_NAME, VersionBounds) or VersionBounds()
+    return read_bounds(state_directory, _REPLACEMENT_FILE_NAME)
 
 
 def verify_bounds_files(state_directory: Path) -> None:
@@ -107,26 +108,45 @@ class BoundsRecorder:
         # The record of the previous process.
         self.previous = read_record(directory, _FILE_NAME, VersionBounds)
         self._bounds = self.previous or VersionBounds()
-        self._writer = RecordWriter(directory, _FILE_NAME, tasks, worker)
+        self._tasks = tasks
+        self._worker = worker
+        self._writer: asyncio.Task[None] | None = None
+        self._is_stalled = self._has_failed = False
 
     async def record_versions(self, versions: Mapping[int, ServedVersion]) -> None:
-        """Return once they may be served. Calls must not overlap."""
+        """Return once they may be served."""
         bounds = self._bounds.max_versions
-        if higher := {
-            e: served.version for e, served in versions.items() if served.version > bounds.get(e, 0)
-        }:
-            await self._write_bounds(max_versions=bounds | higher).wait()
+        if higher := {e: item.version for e, item in versions.items() if item.version > bounds.get(e, 0)}:
+            self._update_bounds(max_versions=bounds | higher)
+            await self.wait_for_write()
 
-    def record_approval(self, version: int) -> asyncio.Event:
-        """The event is set once `version` may be served."""
-        return self._write_bounds(approved_version=max(version, self._bounds.approved_version or 0))
+    def record_approval(self, version: int) -> None:
+        """`version` may be served after `wait_for_write`."""
+        self._update_bounds(approved_version=max(version, self._bounds.approved_version or 0))
 
-    def _write_bounds(self, **fields: object) -> asyncio.Event:
-        def prepare_write() -> VersionBounds:
-            self._directory.delete_file(_REPLACEMENT_FILE_NAME)
-            return bounds
+    async def wait_for_write(self) -> None:
+        if self._writer and not self._is_stalled:
+            _, pending = await asyncio.wait([self._writer], timeout=_WRITE_TIMEOUT_S)
+            self._is_stalled = bool(pending)
 
-        self._bounds = bounds = msgspec.structs.replace(self._bounds, **fields)
-        is_recorded = asyncio.Event()
-        self._writer.request_write(prepare_write, is_recorded.set)
-        return is_recorded
+    def _update_bounds(self, **fields: object) -> None:
+        self._bounds = msgspec.structs.replace(self._bounds, **fields)
+        self._writer = self._writer or self._tasks.start_task(self._write_newest_bounds())
+
+    async def _write_newest_bounds(self) -> None:
+        written = None
+        while written is not self._bounds:
+            await self._worker.run_function(self._write_file, written := self._bounds)
+        self._writer, self._is_stalled = None, False
+
+    def _write_file(self, bounds: VersionBounds) -> None:
+        self._directory.delete_file(_REPLACEMENT_FILE_NAME)
+        try:
+            self._directory.write_file(_FILE_NAME, encode_record(bounds))
+            self._has_failed = False
+        except OSError as error:
+            if not self._has_failed:
+                logger.warning("the file %s cannot be written: %s", _FILE_NAME, error.strerror)
+            self._has_failed = True
+            # Its content is outdated.
+            self._directory.delete_file(_FILE_NAME)

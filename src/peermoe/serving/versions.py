@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
 from peermoe.model.basis import get_generation
-from peermoe.model.protocol import Tensors, Vector
+from peermoe.model.protocol import FROZEN, SHARED, Tensors, Vector
 
 # The version number of weights that no head has confirmed. It is below every minimum version.
 UNCONFIRMED = -1
@@ -40,6 +40,9 @@ class ServedVersion(NamedTuple):
     @property
     def weights(self) -> Buffer:
         return self.load_weights()
+
+
+Versions = Mapping[int, ServedVersion]
 
 
 class LazyTensors(Mapping[str, Vector]):
@@ -77,6 +80,12 @@ class Snapshot(dict[int, ServedVersion]):
 
     def load_tensors(self, expert: int) -> Tensors:
         return self[expert].tensors
+
+
+def add_frozen_tensors(versions: Mapping[int, ServedVersion]) -> dict[int, ServedVersion]:
+    """A trainer reads them as shared parts."""
+    tensors = {**(versions[FROZEN].tensors if FROZEN in versions else {}), **versions[SHARED].tensors}
+    return {**versions, SHARED: versions[SHARED]._replace(tensors=tensors)}
 
 
 def list_digests(versions: Mapping[int, ServedVersion]) -> dict[int, str]:

@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 from peermoe.blobs.codec import Buffer
@@ -307,8 +307,7 @@ class WeightStore:
         """A bundle may read a replaced package for long, so a large one must count towards the limit."""
         expert, entry = package.expert, package.entry
         if self._is_small(expert):
-            for digest in package.id:
-                self.cache.discard_entry((expert, digest))
+            self.cache.discard_entry((expert, package.id.blob_digest))
         elif entry and self._files[expert].list_chain(package.id):
             package.entry = None
             # The factored tensors are views of the entry, and were not charged for it.
@@ -365,9 +364,12 @@ class WeightStore:
         layout = self.layout.get_layout(package.expert)
         if self._is_small(package.expert):
             package.entry = self._loader.load_package(package)
-            weights = self._loader.load_weights(package).content
+            # A clinic's notes and requests read only some of the experts before their next versions.
+            load_weights = cache(partial(self._loader.materialise_weights, package))
             generation = read_generation(package.entry.content)
-            return lambda: weights, VersionTensors(layout.view_tensors(weights), generation)
+            load_tensors = cache(lambda: VersionTensors(layout.view_tensors(load_weights()), generation))
+            is_lazy = package.expert != SHARED
+            return load_weights, LazyTensors(layout.shapes, load_tensors) if is_lazy else load_tensors()
         self._pinned[package.expert][id(package)] = package
         tensors = LazyTensors(layout.shapes, partial(self._loader.load_tensors, package))
         return lambda: self._loader.load_weights(package).content, tensors

@@ -3,16 +3,15 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import chain
 from typing import Any, Final
 
 import msgspec
 import numpy as np
 
-from peermoe.blobs.codec import DEFAULT_ENCODING, ENCODINGS, Buffer
+from peermoe.blobs.codec import DEFAULT_ENCODING, Buffer
 from peermoe.blobs.coordinates import MAX_INTEGER_NORM, MIN_UNIT
-from peermoe.blobs.merge import compute_version
 from peermoe.blobs.merge_rule import (
     NO_HISTORY,
     Coefficient,
@@ -30,17 +29,10 @@ from peermoe.columns import Note
 from peermoe.ledger.seals import get_min_author_count
 from peermoe.masking.batches import limit_coefficients
 from peermoe.matching.profiles import create_signature_report
-from peermoe.matching.protocol import (
-    Cohorts,
-    Matcher,
-    MatchReport,
-    MatchRequest,
-    Move,
-    Split,
-)
+from peermoe.matching.protocol import Cohorts, Matcher, MatchReport, MatchRequest, Move, Split
 from peermoe.model.aggregation import MIN_TERM_COUNT, aggregate_updates
 from peermoe.model.basis import VersionTensors, get_generation
-from peermoe.model.deltas import find_bases, project_delta
+from peermoe.model.deltas import project_delta
 from peermoe.model.filtering import filter_model
 from peermoe.model.frozen import InlineModel
 from peermoe.model.layout import ModelLayout
@@ -48,34 +40,27 @@ from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import (
     SHARED,
     ExpertLoader,
+    ExpertUpdate,
     HeldOutScore,
     Model,
     SharedAggregator,
-    SharedUpdate,
     Tensors,
     Trainer,
     Vector,
 )
 from peermoe.model.ranks import choose_fold_interval
-from peermoe.simulation import exact
 
 _HOLDER_COUNT: Final = 2
 
 
 @dataclass(frozen=True)
 class Settings:
-    # A network's encoding, or `exact.ENCODING`.
     encoding: str = DEFAULT_ENCODING
     seed: int = 0
     # Whether an expert needs several authors, as with masks. A network with a dense encoding has none.
     is_masked: bool = True
-    # Not a mode of the product, because it applies a contribution again. The FedAvg baseline uses it,
-    # with `exact.ENCODING`.
-    expert_momentum: float = 0.0
     # Each round, this fraction of the clinics is paused. Half miss the round, and half deliver late.
     paused_fraction: float = 0.0
-    # clinic -> factor on its deltas, to test the merge rule
-    delta_scales: Mapping[str, float] = field(default_factory=dict)
     # How many clinics train at once. It helps a model that releases the GIL, and changes no weight.
     thread_count: int = 1
     merge_rule: Callable[[Sequence[MergeInput], NormContext], list[Coefficient]] = compute_coefficients
@@ -93,7 +78,8 @@ class _Version:
 @dataclass(frozen=True)
 class _Contribution:
     clinic: str
-    blob: Buffer | exact.Delta
+    expert: int
+    blob: Buffer
     example_count: int
     round_number: int
 
@@ -108,15 +94,12 @@ class SimulatedNetwork:
         self.round_number = 0
         self.trainers: dict[str, Trainer] = {}
         self.assignments: dict[str, dict[int, int]] = {}
-        self.change_counts: Counter[str] = Counter()
         self.clip_counts: Counter[str] = Counter()
-        # Payload bytes only. `peer_bytes` includes the second copy of each contribution.
+        # Payload bytes only, including the second copy of each contribution.
         self.peer_bytes = 0
-        self.server_bytes = 0
         self._layout = ModelLayout(model.spec)
-        self._is_exact = self.settings.encoding == exact.ENCODING
-        self._codec = UpdateCodec(model.spec, DEFAULT_ENCODING if self._is_exact else self.settings.encoding)
-        self._is_masked = self.settings.is_masked and (self._is_exact or self._codec.has_coordinates)
+        self._codec = UpdateCodec(model.spec, self.settings.encoding)
+        self._is_masked = self.settings.is_masked and self._codec.has_coordinates
         thread_count = self.settings.thread_count
         self._map_clinics: Callable[..., Any] = (
             ThreadPoolExecutor(thread_count).map if thread_count > 1 else map
@@ -126,11 +109,10 @@ class SimulatedNetwork:
         experts = range(model.spec.expert_count)
         self.lineages = {expert: {expert: 0} for expert in experts}
         self._heads = {expert: self._create_version(expert) for expert in experts}
-        initial = dict(self._heads) if model.spec.seeded and not self._is_exact else {}
+        initial = dict(self._heads) if model.spec.seeded else {}
         digests = {expert: compute_digest(version.package) for expert, version in initial.items()}
         self._packages = PackageCodec(self._codec, digests, lambda expert: initial[expert].tensors)
         self._served: dict[str, dict[int, _Version]] = {}
-        self._velocities: dict[int, Vector] = {}
         # Contributions that were late, or that await further authors.
         self._late: dict[int, list[_Contribution]] = {}
         self._forecasts: dict[str, list[int]] = {}
@@ -188,16 +170,17 @@ class SimulatedNetwork:
 
     def answer_texts(self, clinic: str, texts: Sequence[Note]) -> Predictions:
         """Return the answers and abstentions that `clinic` serves now. Does not alter the network."""
-        served, assignments = self._served[clinic], self.assignments[clinic]
-        experts = {e: (served.get(e) or self._heads[assignments.get(e, e)]).tensors for e in self.lineages}
-        trainer = self.trainers[clinic]
+        trainer, served, cohorts = self.trainers[clinic], self._served[clinic], self.cohorts
+        experts = {
+            e: (served.get(e) or self._heads[cohorts.get_lineage(clinic, e)]).tensors for e in self.lineages
+        }
         batch = trainer.route_texts(texts, self.shared)
         return compute_predictions(trainer, texts, batch, self.shared, experts, {})
 
     def export_experts(self) -> dict[int, Tensors]:
         """Return the head of each expert's largest lineage, by members that use the expert."""
         sizes = Counter(
-            self.assignments[clinic].get(expert, expert)
+            self.cohorts.get_lineage(clinic, expert)
             for clinic, trainer in self.trainers.items()
             for expert in trainer.count_usage(self.shared)
         )
@@ -223,7 +206,7 @@ class SimulatedNetwork:
         return load_expert
 
     def _refresh_expert(self, clinic: str, expert: int) -> None:
-        head = self._heads[self.assignments[clinic].get(expert, expert)]
+        head = self._heads[self.cohorts.get_lineage(clinic, expert)]
         served = self._served[clinic].get(expert)
         step_count = head.merge_count - (served.merge_count if served else 0)
         self.peer_bytes += min(step_count * self._codec.typical_size, len(head.package))
@@ -243,7 +226,7 @@ class SimulatedNetwork:
         admitted = self._find_admitted_lineages(forecasts) & self._find_admitted_lineages(selections)
         self._forecasts = select_experts(self.round_number + 1)
         return {
-            clinic: [expert for expert in experts if self.assignments[clinic].get(expert, expert) in admitted]
+            clinic: [expert for expert in experts if self.cohorts.get_lineage(clinic, expert) in admitted]
             for clinic, experts in selections.items()
         }
 
@@ -251,7 +234,7 @@ class SimulatedNetwork:
         authors = defaultdict(set, {key: {e.clinic for e in entries} for key, entries in self._late.items()})
         for clinic, experts in selections.items():
             for expert in experts:
-                authors[self.assignments[clinic].get(expert, expert)].add(clinic)
+                authors[self.cohorts.get_lineage(clinic, expert)].add(clinic)
         min_count = get_min_author_count(len(self.trainers))
         return {lineage for lineage, clinics in authors.items() if len(clinics) >= min_count}
 
@@ -262,61 +245,41 @@ class SimulatedNetwork:
             for expert in experts:
                 self._refresh_expert(clinic, expert)
 
-        def train_clinic(clinic: str) -> list[tuple[int, _Contribution]]:
-            trainer, loader, results = self.trainers[clinic], self._create_loader(clinic), []
-            for update in trainer.train_experts(self.round_number, self.shared, selections[clinic], loader):
-                delta = exact.scale_delta(update.delta, self.settings.delta_scales.get(clinic))
-                blob = delta if self._is_exact else self._encode_delta(delta, update.expert, loader)
-                lineage = self.assignments[clinic].get(update.expert, update.expert)
-                results.append(
-                    (lineage, _Contribution(clinic, blob, update.example_count, self.round_number))
-                )
-            return results
+        def train_clinic(clinic: str) -> list[_Contribution]:
+            trainer, loader = self.trainers[clinic], self._create_loader(clinic)
+            updates = trainer.train_experts(self.round_number, self.shared, selections[clinic], loader)
+            return [self._encode_update(clinic, update, loader(update.expert)) for update in updates]
 
         contributions = defaultdict(list, carried)
-        for lineage, entry in chain.from_iterable(self._map_clinics(train_clinic, selections)):
-            contributions[lineage].append(entry)
-            size = exact.count_bytes(entry.blob) if isinstance(entry.blob, Mapping) else len(entry.blob)
-            self.peer_bytes += _HOLDER_COUNT * size
+        for entry in chain.from_iterable(self._map_clinics(train_clinic, selections)):
+            contributions[self.cohorts.get_lineage(entry.clinic, entry.expert)].append(entry)
+            self.peer_bytes += _HOLDER_COUNT * len(entry.blob)
         return contributions
 
-    def _encode_delta(self, delta: exact.Delta, expert: int, load_expert: ExpertLoader) -> Buffer:
-        weights = load_expert(expert)
+    def _encode_update(self, clinic: str, update: ExpertUpdate, weights: Tensors) -> _Contribution:
+        expert, delta = update.expert, update.delta
         if self._codec.has_coordinates:
             delta = project_delta(self.model.spec, expert, weights, delta)
-        return self._codec.encode_delta(delta, expert, get_generation(weights))
+        blob = self._codec.encode_delta(delta, expert, get_generation(weights))
+        return _Contribution(clinic, expert, blob, update.example_count, self.round_number)
 
     def _update_shared(self, live: Sequence[str]) -> None:
-        sample_size = min(self.aggregator.get_sample_size(self.round_number, self.shared), len(live))
-        updates = []
-        for index in sorted(self._generator.choice(len(live), sample_size, replace=False)):
-            clinic = live[index]
-            update = self.trainers[clinic].train_shared(
-                self.round_number, self.shared, self._create_loader(clinic)
-            )
-            if update is not None:
-                scale = np.float32(self.settings.delta_scales.get(clinic, 1.0))
-                tensors = update.tensors if scale == 1 else {k: scale * v for k, v in update.tensors.items()}
-                updates.append(SharedUpdate(tensors, update.example_count, update.scalars))
-                self.server_bytes += ENCODINGS["float32"].get_size(sum(t.size for t in tensors.values()))
-        if updates:
-            layout = self._layout.shared
-            tensors = aggregate_updates(self.aggregator, self.round_number, self.shared, updates)
+        number, layout = self.round_number, self._layout.shared
+        sample_size = min(self.aggregator.get_sample_size(number, self.shared), len(live))
+        sample = [live[i] for i in sorted(self._generator.choice(len(live), sample_size, replace=False))]
+        results = (self.trainers[c].train_shared(number, self.shared, self._create_loader(c)) for c in sample)
+        if updates := [update for update in results if update]:
+            tensors = aggregate_updates(self.aggregator, number, self.shared, updates)
             self.shared = layout.view_tensors(layout.build_file(tensors))
-            self.server_bytes += _HOLDER_COUNT * layout.file_size
             self.peer_bytes += len(self.trainers) * layout.file_size
 
     def _merge_contributions(self, lineage: int, entries: Sequence[_Contribution]) -> None:
-        codec, parent = self._codec, self._heads[lineage]
-        expert = next(expert for expert, lineages in self.lineages.items() if lineage in lineages)
-        bases = find_bases(self.model.spec, expert, parent.tensors) if self._is_exact else {}
+        codec, parent, expert = self._codec, self._heads[lineage], entries[0].expert
         inputs = [
             MergeInput(
                 entry.clinic,
                 entry.example_count,
-                exact.measure_norm(entry.blob, bases)
-                if isinstance(entry.blob, Mapping)
-                else codec.measure_norm(entry.blob, expert),
+                codec.measure_norm(entry.blob, expert),
                 self.round_number - entry.round_number,
             )
             for entry in entries
@@ -334,27 +297,17 @@ class SimulatedNetwork:
             norms = [item.norm for item in inputs]
             units = [max(norm / MAX_INTEGER_NORM, MIN_UNIT) for norm in norms]
             values = limit_coefficients([item.clinic for item in inputs], values, units, norms)
-        terms: list[tuple[Any, float]] = [(e.blob, value) for e, value in zip(entries, values, strict=True)]
-        history = advance_history(inputs, context)
-        if self._is_exact:
-            file = exact.add_deltas(codec.layout, parent.package, terms, bases)
-            if momentum := self.settings.expert_momentum:
-                step = codec.layout.view_vector(file) - codec.layout.view_vector(parent.package)
-                self._velocities[lineage] = step + momentum * self._velocities.get(lineage, 0 * step)
-                codec.layout.view_vector(file)[...] += momentum * self._velocities[lineage]
-            tensors = codec.layout.view_tensors(file)
-            self._heads[lineage] = _Version(file, tensors, (), parent.merge_count + 1, history)
-            return
+        terms = [(entry.blob, value) for entry, value in zip(entries, values, strict=True)]
         codec.add_contributions(total := codec.create_sum(), terms)
         fold_interval = choose_fold_interval(self.model.spec) if codec.has_coordinates else 0
         folds = bool(fold_interval) and (parent.merge_count + 1) % fold_interval == 0
-        merged = compute_version(self._packages, expert, parent.package, total, parent.remainders, folds)
+        merged = self._packages.advance_version(expert, parent.package, total, parent.remainders, folds)
         self._heads[lineage] = _Version(
             merged.package,
             VersionTensors(codec.layout.view_tensors(merged.weights), read_generation(merged.package)),
             (merged.remainder,) if merged.remainder else (),
             parent.merge_count + 1,
-            history,
+            advance_history(inputs, context),
         )
 
     def _create_report(self, clinic: str, request: MatchRequest) -> MatchReport:
@@ -379,7 +332,7 @@ class SimulatedNetwork:
     def _apply_change(self, change: Split | Move) -> None:
         """Raises ValueError on a change that the ledger would refuse."""
         expert, lineages = change.expert, self.lineages[change.expert]
-        sources = {self.assignments[clinic].get(expert, expert) for clinic in change.clinics}
+        sources = {self.cohorts.get_lineage(clinic, expert) for clinic in change.clinics}
         if isinstance(change, Split):
             if sources != {change.source}:
                 raise ValueError(f"{change} names clinics on lineages {sources}")
@@ -388,7 +341,6 @@ class SimulatedNetwork:
             self._heads[destination] = self._heads[change.source]
         elif (destination := change.destination) not in lineages or not sources or destination in sources:
             raise ValueError(f"{change} names a closed lineage, no clinic, or a clinic that is already on it")
-        self.change_counts[type(change).__name__.lower()] += 1
         for clinic in change.clinics:
             self.assignments[clinic][expert] = destination
             if destination == expert:

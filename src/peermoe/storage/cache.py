@@ -7,8 +7,6 @@ import shutil
 import threading
 from pathlib import Path
 
-from peermoe.storage.files import sync_directory
-
 # No cache grows into the last bytes of a disk, which are for blobs and the ledger.
 CACHE_RESERVED_BYTES = 32 << 20
 # All writes share it, so the next write replaces what an interrupted one has left.
@@ -47,19 +45,6 @@ class CacheDirectory:
             except OSError:
                 self.delete_file(_TEMPORARY_NAME)
                 raise
-
-    def overwrite_file(self, name: str, content: bytes) -> None:
-        """Write in place and sync, which costs one disk block. Raises OSError. An old suffix may remain."""
-        path = self._path / name
-        prepare_cache_write(self._path, len(content))
-        is_new = not path.exists()
-        with path.open("wb" if is_new else "r+b") as file:
-            file.write(content)
-            file.flush()
-            os.fdatasync(file.fileno())
-        if is_new:
-            sync_directory(self._path)
-            sync_directory(self._path.parent)
 
     def delete_file(self, name: str) -> None:
         with contextlib.suppress(OSError):

@@ -7,7 +7,7 @@ from typing import Final
 
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_identifier, is_before_verb
 from peermoe.text.spelling import MIN_DISTINCTIVE_LENGTH
-from peermoe.text.tokens import UNCORRECTED_CLASSES
+from peermoe.text.tokens import remove_corrections
 from peermoe.text.vocabulary import find_word_kind, fold_word, is_given_name, is_listed_name
 
 # A note in capitals may still have a few lower-case words, such as units.
@@ -17,9 +17,12 @@ _ARTICLE_PATTERN: Final = re.compile(r"(?<=[wV])i[NAB]")
 _AUXILIARY_VERB_PATTERN: Final = re.compile(r"(?<![NBMi])M[wf]")
 
 
-def is_in_capitals(chunks: Sequence[str]) -> bool:
+def is_in_capitals(text: str, chunks: Sequence[str]) -> bool:
+    # These two tests decide most notes, and are faster than the counts.
+    if text.isupper() or sum(map(str.islower, chunks)) > (1 - _MIN_CAPITAL_SHARE) * len(chunks):
+        return text.isupper()
     capital_count = sum(map(str.isupper, chunks))
-    lower_case_count = capital_count and sum(map(operator.ne, chunks, map(str.upper, chunks)))
+    lower_case_count = sum(map(operator.ne, chunks, map(str.upper, chunks)))
     return capital_count > _MIN_CAPITAL_SHARE * (capital_count + lower_case_count)
 
 
@@ -50,7 +53,7 @@ def _is_clinical_word(token: str) -> bool:
 
 def find_ordinary_words(classes: str, tokens: Sequence[str]) -> Iterator[int]:
     """Yield the indices of the tokens that are no part of a name: `HEAD` in `HITITNG HEAD`."""
-    uncorrected = classes.translate(UNCORRECTED_CLASSES)
+    uncorrected = remove_corrections(classes)
     for match in find_candidate_spans(uncorrected):
         if match.lastgroup != "name":
             continue

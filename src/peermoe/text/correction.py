@@ -8,7 +8,7 @@ from peermoe.text import spelling
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_identifier, is_before_verb
 from peermoe.text.spelling import Correction
 from peermoe.text.tokenised_text import Replacement, TokenisedText
-from peermoe.text.tokens import MAX_NAME_LENGTH, UNCORRECTED_CLASSES
+from peermoe.text.tokens import MAX_NAME_LENGTH, remove_corrections
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind, fold_word, is_listed_name
 
 # With a clinical word before it, one of these forms a phrase: "chest pain".
@@ -116,7 +116,7 @@ def list_corrections(note: TokenisedText) -> list[Replacement]:
 
 
 def _correct_words(note: TokenisedText) -> Iterator[Replacement]:
-    for match in find_candidate_spans(note.classes.translate(UNCORRECTED_CLASSES)):
+    for match in find_candidate_spans(remove_corrections(note.classes)):
         start, stop = match.span()
         if match.lastgroup not in ("name", "lower_case_name") or "c" not in note.classes[start:stop].lower():
             continue

@@ -5,14 +5,15 @@ A removed span leaves no placeholder, so the result does not show how many words
 
 import re
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Final, NamedTuple
 
 from peermoe.text.attached_words import has_split_after_cue, list_splits
 from peermoe.text.correction import join_prefixes, list_corrections
 from peermoe.text.normalisation import normalise_text
 from peermoe.text.spans import find_candidate_spans, is_after_label, is_before_verb, is_removed
-from peermoe.text.tokenised_text import ChunkClasses, Replacement, TokenisedText
-from peermoe.text.tokens import UNCORRECTED_CLASSES
+from peermoe.text.tokenised_text import Replacement, TokenisedText, parse_chunk
+from peermoe.text.tokens import remove_corrections
 from peermoe.text.unknown_words import (
     Readability,
     assess_readability,
@@ -20,6 +21,7 @@ from peermoe.text.unknown_words import (
     is_name_or_identifier,
 )
 from peermoe.text.vocabulary import Vocabulary, WordKind, find_word_kind, fold_word, is_listed_name
+from peermoe.text.word_cache import WordCache
 
 _NEGATION_PATTERN: Final = re.compile(r"f[wABbi]{0,3}$")
 _MAX_NEGATION_DISTANCE: Final = 4
@@ -55,7 +57,7 @@ def _is_title_case_phrase(note: TokenisedText, match: re.Match[str]) -> bool:
 
 
 def _find_removed_spans(note: TokenisedText) -> list[re.Match[str]]:
-    classes = note.classes.translate(UNCORRECTED_CLASSES)
+    classes = remove_corrections(note.classes)
     if "AN" in classes or "NA" in classes:
         classes = _SINGLE_UNKNOWN_PATTERN.sub(
             lambda match: match[0].replace("A", "w") if _is_title_case_phrase(note, match) else match[0],
@@ -107,27 +109,27 @@ class TextFilter:
 
     def __init__(self, vocabulary: Vocabulary) -> None:
         self._is_closed = vocabulary.is_closed
-        self._classes = ChunkClasses(frozenset(vocabulary.additions))
+        self._additions = additions = frozenset(vocabulary.additions)
+        self._chunk_cache = WordCache(partial(parse_chunk, additions=additions))
 
     def filter_text(self, text: str) -> str:
         """Return the normalised `text` without what the vocabulary excludes. Letter case is kept."""
         if not self._is_closed:
             return normalise_text(text)
-        note = self._correct_text(text)
+        note, _ = self._correct_text(text)
         return _remove_spans(note, spans) if (spans := _find_removed_spans(note)) else note.text
 
     def read_text(self, text: str) -> FilteredText:
         """Return the result of `filter_text`, with what it removed."""
         if not self._is_closed:
             return FilteredText(normalise_text(text))
-        original, splits = self._tokenise_text(text)
-        note = self._apply_corrections(original, splits)
+        note, may_negate_split = self._correct_text(text)
         if not (spans := _find_removed_spans(note)):
             return FilteredText(note.text)
         unknown_spans = [range(*span.span()) for span in spans if not is_name_or_identifier(note, span)]
         tokens = (note.get_token(index) for span in unknown_spans for index in span)
         readability = assess_readability(note, unknown_spans, [range(*span.span()) for span in spans])
-        if readability is Readability.READABLE and has_split_after_cue(original, splits):
+        if readability is Readability.READABLE and may_negate_split:
             readability = Readability.PARTIAL
         return FilteredText(
             _remove_spans(note, spans),
@@ -139,20 +141,18 @@ class TextFilter:
 
     def measure_kept_share(self, texts: Sequence[str]) -> float:
         """Return the share of the words of `texts` that pass. A low one suggests another language."""
-        word_count = sum(len(self._correct_text(text).text.split()) for text in texts) * self._is_closed
+        word_count = sum(len(self._correct_text(text)[0].text.split()) for text in texts) * self._is_closed
         return sum(len(self.filter_text(text).split()) for text in texts) / word_count if word_count else 1.0
 
-    def _correct_text(self, text: str) -> TokenisedText:
-        return self._apply_corrections(*self._tokenise_text(text))
+    def _tokenise_text(self, text: str) -> TokenisedText:
+        return TokenisedText(text, self._chunk_cache, self._additions)
 
-    def _tokenise_text(self, text: str) -> tuple[TokenisedText, list[Replacement]]:
-        """Return the note, and the splits of its attached words."""
-        note = TokenisedText(join_prefixes(normalise_text(text)), self._classes)
-        return note, list(list_splits(note, self._classes.additions)) if "X" in note.classes else []
-
-    def _apply_corrections(self, note: TokenisedText, splits: Sequence[Replacement]) -> TokenisedText:
-        if splits:
-            note = TokenisedText(note.replace_tokens(splits), self._classes)
+    def _correct_text(self, text: str) -> tuple[TokenisedText, bool]:
+        """Return the corrected note, and whether a word was detached from a number after a negation."""
+        note, may_negate_split = self._tokenise_text(join_prefixes(normalise_text(text))), False
+        if "X" in note.classes and (splits := list(list_splits(note, self._additions))):
+            may_negate_split = has_split_after_cue(note, splits)
+            note = self._tokenise_text(note.replace_tokens(splits))
         if corrections := list_corrections(note):
-            return TokenisedText(note.replace_tokens(corrections), self._classes)
-        return note
+            note = self._tokenise_text(note.replace_tokens(corrections))
+        return note, may_negate_split

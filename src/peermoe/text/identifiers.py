@@ -1,10 +1,13 @@
 """Finds the identifiers, dates and addresses that only their spelling, not their token classes, reveals."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Final
 
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind
+
+# It yields ranges of characters of a normalised note, which may overlap.
+IdentifierSearch = Callable[[str], Iterator[range]]
 
 # Every pattern but `_LABEL_PATTERN` starts at the number, and every repetition is bounded.
 _START: Final = r"\d(?<![\d/]\d)(?<!\d[.,]\d)"
@@ -22,10 +25,6 @@ _LABEL_PATTERN: Final = re.compile(
     )(?:[ ](?:number|num|no|code))?(?:[ ](?:is|was))?[ :=#.(\[{<>"'*_/+-]{0,5}(?:\b[a-z]{1,4}-?)?$""",
     re.I | re.X,
 )
-_LABEL_HINT_PATTERN: Final = re.compile(
-    r"d[./]?o[./]?b|birth|[mu]rn\b|nhs|[sc]sn|acc[to]|tel\b|fax|zip|postcode|record|\bid\b|phone|chart|encounter"
-    r"| num| no[.:=]"
-)
 _MAX_LABEL_LENGTH: Final = 40
 _NUMBER_PATTERN: Final = re.compile(rf"{_START}\d{{0,11}}")
 _DATE_PATTERN: Final = re.compile(rf"\d{{1,4}}(?:[ ./-]{{1,3}}\d{{1,4}}\b(?![ -]?{_UNIT})){{0,2}}", re.I)
@@ -36,8 +35,6 @@ _SEPARATED_DATE_PATTERN: Final = re.compile(
     r"(?<![\w/.])(?:[0-2]?\d|3[01])(?: ?/ ?(?:[0-2]?\d|3[01]) ?/ ?(?:19|20)?"
     r"|( ?[-.] ?)(?:0\d\1(?:19|20)?|[1-3]?\d\1(?:19|20)))\d\d\b(?![/.]\d)"
 )
-# A hint is a part of every match that is faster to search for.
-_SEPARATED_DATE_HINT_PATTERN: Final = re.compile(r"[-/.](?:(?<=\d .)|(?<=\d.) \d)")
 # A dose is a round number, and `CC:` is the chief complaint.
 _FALSE_DOSE_PATTERN: Final = re.compile(
     rf"{_START}(?:\d{{4,5}}(?<!00)(?!\d)|\d{{3}}(?<![05])(?= ?(?:cc|unit)\b)|\d{{3,5}}(?= (?:cc|unit) ?:))",
@@ -45,7 +42,6 @@ _FALSE_DOSE_PATTERN: Final = re.compile(
 )
 _STREETS: Final = "street|road|rd|avenue|ave|lane|boulevard|blvd|crescent|terrace|highway|parkway"
 _AMBIGUOUS_STREETS: Final = "st|ln|dr|drive|court|way|place|close|square|gardens|grove|circle"
-_ADDRESS_HINT_PATTERN: Final = re.compile(rf" (?:{_STREETS}|{_AMBIGUOUS_STREETS})\b")
 _ADDRESS_PATTERN: Final = re.compile(
     rf"""{_START}\d{{0,4}}[a-e]?,?
     (?P<name>(?:[ ](?:[^\W\d][\w'-]{{0,24}}|[nsew]\.|\d{{1,3}}(?:st|nd|rd|th))){{1,3}})
@@ -90,10 +86,8 @@ def _is_address(match: re.Match[str]) -> bool:
     return (has_location or is_capitalised) + (not has_clinical_word) + (not match["ambiguous"]) >= 2
 
 
-def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
-    """Yield ranges of characters of the normalised `text`. They may overlap."""
-    lower_case = text.lower()
-    for number in _NUMBER_PATTERN.finditer(text) if _LABEL_HINT_PATTERN.search(lower_case) else ():
+def _find_labelled_numbers(text: str) -> Iterator[range]:
+    for number in _NUMBER_PATTERN.finditer(text):
         start = number.start()
         label = _LABEL_PATTERN.search(text, max(start - _MAX_LABEL_LENGTH, 0), start)
         if label and not BREATHING_PATTERN.match(text, label.start()):
@@ -101,9 +95,32 @@ def find_identifiers(text: str, has_long_number: bool) -> Iterator[range]:
             end = (groups or number).end()
             is_enclosed = text[start - 1] + text[end : end + 1] in ("()", "[]", "{}", "<>", '""')
             yield range(label.start(), end + is_enclosed)
-    for pattern in (_SPACED_DATE_PATTERN, _FALSE_DOSE_PATTERN) if has_long_number else ():
-        yield from (range(*match.span()) for match in pattern.finditer(text))
-    if _SEPARATED_DATE_HINT_PATTERN.search(text):
-        yield from (range(*item.span()) for item in _SEPARATED_DATE_PATTERN.finditer(text) if " " in item[0])
-    if _ADDRESS_HINT_PATTERN.search(lower_case) or not text.isascii():
-        yield from (range(*match.span()) for match in _ADDRESS_PATTERN.finditer(text) if _is_address(match))
+
+
+def _find_spaced_dates_and_false_doses(text: str) -> Iterator[range]:
+    matches = *_SPACED_DATE_PATTERN.finditer(text), *_FALSE_DOSE_PATTERN.finditer(text)
+    return (range(*match.span()) for match in matches)
+
+
+def _find_separated_dates(text: str) -> Iterator[range]:
+    return (range(*match.span()) for match in _SEPARATED_DATE_PATTERN.finditer(text) if " " in match[0])
+
+
+def _find_addresses(text: str) -> Iterator[range]:
+    return (range(*match.span()) for match in _ADDRESS_PATTERN.finditer(text) if _is_address(match))
+
+
+# Each search is slow, so it runs only on a note that has a chunk, in lower case, with a part of its matches.
+_SEARCHES: Final[dict[IdentifierSearch, re.Pattern[str]]] = {
+    _find_labelled_numbers: re.compile(
+        r"d[./]?o[./]?b|birth|[mu]rn\b|nhs|[sc]sn|acc[to]|tel\b|fax|zip|postcode|record|\bid\b|phone|chart"
+        r"|encounter|^num(?:ber)?(?![a-z])|^no[.:=]"
+    ),
+    _find_spaced_dates_and_false_doses: re.compile(r"\d{4}"),
+    _find_separated_dates: re.compile(r"^[-/.]|\d[-/.]$"),
+    _find_addresses: re.compile(rf"^(?:{_STREETS}|{_AMBIGUOUS_STREETS})\b|[^ -~]"),
+}
+
+
+def select_searches(chunk: str) -> tuple[IdentifierSearch, ...]:
+    return tuple(search for search, hint in _SEARCHES.items() if hint.search(chunk.lower()))

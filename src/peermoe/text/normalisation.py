@@ -19,6 +19,8 @@ _REPLACEMENTS: Final = {
     "\u00ba": "\u00b0",
     "\u3002": ".",
     "\u3001": ",",
+    # NFKC would spell the numero sign as the negation `No`.
+    "\u2116": " number ",
     # The variation selectors of emoji would be part of the next word.
     **dict.fromkeys("\ufe0e\ufe0f", ""),
     # NFKC would expand these ligatures 18 and 8 times.

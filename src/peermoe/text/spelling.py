@@ -8,7 +8,6 @@ import difflib
 import functools
 import re
 import zlib
-from bisect import bisect_left
 from collections.abc import Iterable, Set
 from typing import Final, NamedTuple
 
@@ -30,8 +29,6 @@ MIN_DISTINCTIVE_LENGTH: Final = 7
 _MIN_PHONETIC_LENGTH: Final = 6
 _MIN_PHONETIC_SIMILARITY: Final = 0.75
 _MAX_PART_COUNT: Final = 4
-# The bitmap takes 256 KiB, and passes 6% of the absent keys.
-_BITMAP_SHIFT: Final = 11
 _SHORT_PARTS: Final = FUNCTION_WORDS | {"bp", "cp", "dx", "hr", "hx", "pt", "rr", "sx", "yr", "l", "r", "x"}
 _CONSONANT_KEY_RULES: Final = [
     (re.compile(pattern), replacement)
@@ -75,38 +72,20 @@ def build_index(targets: Set[str], frequent_words: Set[str]) -> NDArray[np.uint6
 
 
 @functools.cache
-def _map_index() -> memoryview:
-    return memoryview(np.load(INDEX_FILE, mmap_mode="r"))
-
-
-@functools.cache
-def _build_checksum_bitmap() -> bytes:
-    """Most keys are absent, and the bit of a checksum's prefix tells that faster than a search."""
-    is_present = np.zeros(1 << (32 - _BITMAP_SHIFT), bool)
-    is_present[np.asarray(_map_index()) >> np.uint64(32 + _BITMAP_SHIFT)] = True
-    return np.packbits(is_present, bitorder="little").tobytes()
-
-
-def _list_possible_keys(keys: Iterable[str]) -> list[str]:
-    bitmap = _build_checksum_bitmap()
-    return [
-        key
-        for key in keys
-        if bitmap[(bit := zlib.crc32(key.encode()) >> _BITMAP_SHIFT) >> 3] >> (bit & 7) & 1
-    ]
+def _map_index() -> NDArray[np.uint64]:
+    return np.asarray(np.load(INDEX_FILE, mmap_mode="r"))
 
 
 def _find_targets(keys: Iterable[str]) -> dict[str, bool]:
     """Return the words with one of `keys`, and whether each is clinical."""
     index, vocabulary, targets = _map_index(), map_word_file(VOCABULARY_FILE), {}
-    for key in _list_possible_keys(keys):
-        checksum = zlib.crc32(key.encode())
-        position = bisect_left(index, checksum << 32)
-        while position < len(index) and index[position] >> 32 == checksum:
-            offset = index[position] & 0xFFFFFFFF
+    checksums = [zlib.crc32(key.encode()) << 32 for key in keys]
+    bounds = np.array([checksums, [checksum | 0xFFFFFFFF for checksum in checksums]], np.uint64)
+    for start, stop in index.searchsorted(bounds.T).tolist():
+        for entry in index[start:stop].tolist() if start < stop else ():
+            offset = entry & 0xFFFFFFFF
             word, kind = vocabulary[offset : vocabulary.find(b"\n", offset)].decode().split()
             targets[word] = WordKind(kind).is_clinical
-            position += 1
     return targets
 
 
@@ -169,24 +148,17 @@ def _list_homophones(word: str) -> list[Correction]:
     ]
 
 
-def _find_part(part: str) -> list[tuple[str, bool]]:
-    """Return `part` and whether it is clinical, if it is a target word."""
-    if len(part) < 3:
-        return [(part, False)] if part in _SHORT_PARTS else []
-    return [item for item in _find_targets([f"={part}"]).items() if item[0] == part]
-
-
 def _split_word(word: str, max_part_count: int) -> list[tuple[str, bool]]:
-    """Return the fewest target words that `word` concatenates, with the shortest first word."""
-    best_parts = _find_part(word)
-    if best_parts or max_part_count <= 1:
-        return best_parts
-    keys = _list_possible_keys([f"={word[:length]}" for length in range(3, len(word))])
-    for prefix in (word[:1], word[:2], *(key[1:] for key in keys)):
-        if max_part_count <= 1:
-            break
-        if (first := _find_part(prefix)) and (rest := _split_word(word[len(prefix) :], max_part_count - 1)):
-            best_parts, max_part_count = first + rest, len(rest)
+    """Return the fewest target words that `word` concatenates, the shortest first, and which are clinical."""
+    prefixes = [word[:length] for length in range(1, len(word) + 1)] if max_part_count > 1 else [word]
+    parts = _find_targets(f"={prefix}" for prefix in prefixes if len(prefix) >= 3)
+    parts |= {prefix: False for prefix in prefixes[:2] if len(prefix) < 3 and prefix in _SHORT_PARTS}
+    if word in parts:
+        return [(word, parts[word])]
+    best_parts = []
+    for prefix in filter(parts.__contains__, prefixes):
+        if max_part_count > 1 and (rest := _split_word(word[len(prefix) :], max_part_count - 1)):
+            best_parts, max_part_count = [(prefix, parts[prefix]), *rest], len(rest)
     return best_parts
 
 

@@ -22,8 +22,6 @@ from peermoe.text.derivation import is_derived_word
 from peermoe.text.spelling import find_correction
 from peermoe.text.vocabulary import LETTER, WORD_PATTERN, WordKind, find_word_kind, fold_word
 
-# Until it is corrected, a word is unknown.
-UNCORRECTED_CLASSES: Final = str.maketrans("cC", "uN")
 # A longer word that is near or in the vocabulary is no name, even beside one.
 MAX_NAME_LENGTH: Final = 9
 _CLASS_WORDS: Final = {
@@ -121,6 +119,11 @@ def _classify_number(token: str, additions: Set[str]) -> str:
     ):
         return "X"
     return "m" if words else "n"
+
+
+def remove_corrections(classes: str) -> str:
+    """Until it is corrected, a word is unknown."""
+    return classes.replace("c", "u").replace("C", "N")
 
 
 def list_tokens(chunk: str) -> list[str]:

@@ -1,7 +1,7 @@
 """Tells the removed words that may be findings from names, and whether a note is readable without them."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from enum import Enum, auto
 from typing import Final
 
@@ -12,9 +12,12 @@ from peermoe.text.spelling import OMISSION_COST, PHONETIC_COST, find_correction
 from peermoe.text.tokenised_text import TokenisedText
 from peermoe.text.vocabulary import FUNCTION_WORDS, WordKind, find_word_kind, fold_word, is_listed_name
 
-MIN_UNREAD_CLAUSE_SHARE: Final = 1 / 3
+_MIN_UNREAD_CLAUSE_SHARE: Final = 1 / 3
 # For a clause and for the whole note: the count and share of unknown letters from which it is partial.
-_UNKNOWN_LIMITS: Final = ((re.compile(r"[^.,o]+"), 6, MIN_UNREAD_CLAUSE_SHARE), (re.compile(r".+"), 4, 1 / 4))
+_UNKNOWN_LIMITS: Final = (
+    (re.compile(r"[^.,o]+"), 6, _MIN_UNREAD_CLAUSE_SHARE),
+    (re.compile(r".+"), 4, 1 / 4),
+)
 _NAME_KINDS: Final = (WordKind.GENERAL_RARE_NAME, WordKind.GENERAL_COMMON_NAME)
 _CONTENT_CLASSES: Final = "wABbNucCX"
 _CONTENT_PATTERN: Final = re.compile(f"[{_CONTENT_CLASSES}]")
@@ -112,6 +115,16 @@ def _may_hide_phrase(note: TokenisedText, span: range) -> bool:
         and note.classes[index] == "A"
         for index in span
     )
+
+
+def has_unread_clause(text: str, rare_words: Set[str]) -> bool:
+    """An untrained rare word counts as `assess_readability` counts an unknown one."""
+    for clause in re.split(r"[.,;|]", text):
+        words = [word for word in re.findall(r"[a-z]+", clause) if word not in FUNCTION_WORDS]
+        unread_count = sum(len(word) for word in words if word in rare_words)
+        if unread_count and unread_count >= _MIN_UNREAD_CLAUSE_SHARE * sum(map(len, words)):
+            return True
+    return False
 
 
 def assess_readability(

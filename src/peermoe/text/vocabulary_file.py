@@ -21,7 +21,7 @@ def read_vocabulary(source: Path | str) -> Vocabulary:
     content = read_text(Path(source))
     if "\0" in content:
         raise InputError(f"the vocabulary {source} has NUL bytes; expected UTF-8 text")
-    content = normalise_text(re.sub(r"#.*", "", content))
+    content = normalise_text(re.sub(r"#[^\r\n]*", "", content))
     words = set(map(fold_word, WORD_PATTERN.findall(content)))
     # The filter would remove a code such as `09E01` as an identifier.
     words |= {

@@ -3,23 +3,21 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass, field
-from functools import partial
+from dataclasses import dataclass
 from typing import Any, Final, Protocol, TypeVar
 
 import msgspec
 
 from peermoe.errors import RefusalError
-from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, PUSH_BIT, Greeting, Kind
+from peermoe.transport.frames import HEADER, PUSH_BIT, Greeting, Kind
 from peermoe.transport.frames import PROTOCOL_VERSION as PROTOCOL_VERSION
 from peermoe.transport.inflows import Downlink, Inflow, Inflows
 from peermoe.transport.limiter import Account, ByteLimiter
-from peermoe.transport.liveness import TICK_S, FailureDetector
+from peermoe.transport.liveness import TICK_S, FailureDetector, Target
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.outflows import BulkData as BulkData
 from peermoe.transport.outflows import Outflows
-from peermoe.transport.pacer import Pacer
-from peermoe.transport.stream import READ_BUFFER_BYTES, TlsStream
+from peermoe.transport.stream import TlsStream
 from peermoe.transport.tls import COORDINATOR_ROLE, Identity
 from peermoe.transport.uplink import Uplink
 
@@ -27,10 +25,6 @@ logger = logging.getLogger(__name__)
 
 _MAX_CONCURRENT_REQUESTS: Final = 1024
 _DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
-# Reading an enumeration's member costs as much as parsing a header.
-_REJECTION, _PING, _PONG, _FRAGMENT, _NOTIFICATION, _DATA = map(
-    int, (Kind.REJECTION, Kind.PING, Kind.PONG, Kind.FRAGMENT, Kind.NOTIFICATION, Kind.DATA)
-)
 
 Response = msgspec.Struct | BulkData | None
 T = TypeVar("T")
@@ -60,43 +54,41 @@ class Link:
     uplink: Uplink
     downlink: Downlink
     detector: FailureDetector
-    # The bandwidth cap of the uplink.
-    pacer: Pacer | None
     # Returns the handler for an authenticated identity, or raises RefusalError.
     authorise: Callable[["Connection"], Handler]
     limiter: ByteLimiter | None = None
-    read_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(READ_BUFFER_BYTES)))
 
 
-class Connection:
+class Connection(Target):
     close_reason: Exception
 
     def __init__(self, link: Link, stream: TlsStream, identity: Identity) -> None:
         self.identity = identity
         self._link = link
         self._loop = asyncio.get_running_loop()
-        self._stream = stream
         self.lease = link.detector.create_lease(self)
-        self._outflows = Outflows(stream, self.lease, link.uplink, link.pacer)
-        self._account = self._outflows.account = self._create_account()
-        self._fragments = bytearray()
+        self._outflows = Outflows(stream, self.lease, link.uplink)
+        self._account = self._outflows.account = self._create_account(stream)
+        self._is_capped = link.downlink.cap_bytes_per_s is not None
+        self._fragments: bytearray | None = None
         self._inflows = Inflows(link.downlink, self._outflows)
-        self._handler: Handler | None = None
+        self._handler: Handler
         self._max_frame_bytes = 0
-        # The start of an incomplete frame. Bulk data is passed on as it arrives, and never collected here.
-        self._buffer = bytearray()
-        # The bytes that remain of the data frame being received, its kind, priority and flow id.
-        self._data_frame = (0, 0, 0, 0)
+        # From the peer's greeting until the close.
+        self._is_open = False
+        # The start of an incomplete frame, and its size. Bulk data is passed on as it arrives instead.
+        self._buffer: bytearray | None = None
+        self._incomplete_bytes = 0
+        # The bytes that remain of the data frame being received, its kind and its flow id.
+        self._data_frame: tuple[int, int, int] | None = None
         self._next_id = 0
         self._calls: dict[int, asyncio.Future[bytes]] = {}
-        self._watched_ids: set[int] = set()
-        self._replaceable_ids: set[int] = set()
-        self.lease.on_suspicion = self._fail_replaceable_calls
+        # The id of each watched call -> whether it is replaceable
+        self._watched: dict[int, bool] = {}
         self._request_tasks: set[asyncio.Task[None]] = set()
         # Resolves to None once both sides have accepted each other, or to the reason why they have not.
         self.greeted: asyncio.Future[Exception | None] = self._loop.create_future()
         self.closed: asyncio.Future[None] = self._loop.create_future()
-        self.is_partitioned = False
         self.peer_protocol_version: int | None = None
 
     @property
@@ -111,6 +103,10 @@ class Connection:
     def is_throttled(self) -> bool:
         """Whether either end waits for the limiter."""
         return self._account is not None and self._account.is_throttled
+
+    @property
+    def has_waiting_frames(self) -> bool:
+        return self._account is not None and self._account.has_frames
 
     def pay_peer(self, byte_count: int) -> bool:
         """See `Account.pay_peer`."""
@@ -134,8 +130,7 @@ class Connection:
         call_id = self._send_request(request, is_watched)
         future = self._calls[call_id] = self._loop.create_future()
         if is_watched:
-            self._watched_ids.add(call_id)
-            self._replaceable_ids.update([call_id] if is_replaceable else ())
+            self._watched[call_id] = is_replaceable
             self.lease.expect_answer()
         return future
 
@@ -232,13 +227,13 @@ class Connection:
             self.reject_peer(error.code, str(error))
             return
         self._max_frame_bytes = self._handler.max_frame_bytes
-        self._stream.start_reading(self._link.read_buffer, self._receive_data, self._handle_loss)
-        self._outflows.add_frame(Kind.GREETING, msgspec.msgpack.encode(self._link.greeting))
+        self._outflows.stream.start_reading(self._receive_data, self._handle_loss)
+        self._outflows.add_prepaid_frame(Kind.GREETING, msgspec.msgpack.encode(self._link.greeting))
 
     # The failure detector's target
 
     def count_awaited(self) -> int:
-        return len(self._watched_ids) + len(self._inflows.flows)
+        return len(self._watched) + len(self._inflows.flows)
 
     def count_uploads(self) -> int:
         return len(self._outflows.flows)
@@ -256,25 +251,24 @@ class Connection:
 
     def handle_stall(self) -> None:
         message = f"{self.identity.name} does not answer"
-        for call_id in sorted(self._watched_ids):
+        for call_id in list(self._watched):
             self._resolve_call(call_id, PeerStalledError(message))
-        for flow_id in list(self._inflows.flows):
-            self._inflows.end_flow(flow_id, PeerStalledError(message))
-            self._outflows.add_frame(Kind.CANCEL, b"", flow_id)
+        for inflow in list(self._inflows.flows.values()):
+            inflow.cancel(PeerStalledError(message))
         for flow in list(self._outflows.flows.values()):
             flow.abort(RefusalError("no_progress", message))
 
-    def _fail_replaceable_calls(self) -> None:
-        for call_id in sorted(self._replaceable_ids):
+    def handle_suspicion(self) -> None:
+        for call_id in [call_id for call_id, is_replaceable in self._watched.items() if is_replaceable]:
             self._resolve_call(call_id, PeerStalledError(f"{self.identity.name} answers late"))
 
-    def _create_account(self) -> Account | None:
+    def _create_account(self, stream: TlsStream) -> Account | None:
         if (limiter := self._link.limiter) is None:
             return None
         coordinator_count = (not limiter.is_clinic) + (self.identity.role == COORDINATOR_ROLE)
         if not coordinator_count:
             return None
-        statistics = self._stream.read_statistics()
+        statistics = stream.read_statistics()
         return Account(
             limiter, self._outflows, statistics.segment_bytes if statistics else 0, coordinator_count
         )
@@ -297,62 +291,52 @@ class Connection:
         self._finish_connection(ConnectionResetError(f"the connection was lost: {reason}"))
 
     def _receive_data(self, data: memoryview) -> None:
-        if self.is_partitioned or self.closed.done():
+        if self.is_partitioned:
             return
         self.lease.renew()
-        if self._buffer:
+        if self._is_capped:
+            self._link.downlink.charge_cap(self._inflows, len(data))
+        if self._buffer is not None:
             self._buffer += data
-            if len(self._buffer) < HEADER.size:
+            if len(self._buffer) < self._incomplete_bytes:
                 return
-            length, kind, _, _ = HEADER.unpack_from(self._buffer)
-            if kind < _DATA and len(self._buffer) - HEADER.size < length <= self._max_frame_bytes:
-                return
-            data, self._buffer = memoryview(self._buffer), bytearray()
-        if (offset := self._split_frames(data)) < len(data):
-            self._buffer += data[offset:]
-        self._stream.expects_bulk_data = bool(self._inflows.flows)
-
-    def _split_frames(self, data: memoryview) -> int:
-        """Dispatch the complete frames and all bulk data in `data`, and return their total length."""
-        offset = self._receive_chunk(data, 0) if self._data_frame[0] else 0
-        while len(data) - offset >= HEADER.size:
-            length, kind, priority, frame_id = header = HEADER.unpack_from(data, offset)
-            if kind >= _DATA:
-                self._data_frame = header
-                offset = self._receive_chunk(data, offset + HEADER.size)
-                continue
-            if length > self._max_frame_bytes:
-                self.reject_peer("message_too_large", f"{length} bytes exceed {self._max_frame_bytes}")
-                return len(data)
-            stop = offset + HEADER.size + length
+            data, self._buffer = memoryview(self._buffer), None
+        offset = self._receive_chunk(data, 0, *self._data_frame) if self._data_frame else 0
+        while offset < len(data):
+            stop = start = offset + HEADER.size
+            if start <= len(data):
+                length, kind, priority, frame_id = HEADER.unpack_from(data, offset)
+                if kind >= Kind.DATA:
+                    offset = self._receive_chunk(data, start, length, kind, frame_id, priority)
+                    continue
+                if length > self._max_frame_bytes:
+                    self.reject_peer("message_too_large", f"{length} bytes exceed {self._max_frame_bytes}")
+                    return
+                stop += length
             if stop > len(data):
-                break
-            body, offset = bytes(data[offset + HEADER.size : stop]), stop
-            if (pacer := self._link.downlink.pacer) and kind > _REJECTION:
-                dispatch = partial(self._dispatch_frame, kind, priority, frame_id, body)
-                pacer.submit_frame(HEADER.size + length, CONTROL_PRIORITY, dispatch)
-            else:
-                self._dispatch_frame(kind, priority, frame_id, body)
-        return offset
+                self._buffer, self._incomplete_bytes = bytearray(data[offset:]), stop - offset
+                return
+            self._dispatch_frame(kind, priority, frame_id, data[start:stop].tobytes())
+            offset = stop
 
-    def _receive_chunk(self, data: memoryview, offset: int) -> int:
-        remaining_bytes, kind, priority, flow_id = self._data_frame
+    def _receive_chunk(
+        self, data: memoryview, offset: int, remaining_bytes: int, kind: int, flow_id: int, priority: int = 0
+    ) -> int:
+        """Pass on the part of a data frame that `data` has at `offset`, and return its end."""
         chunk = data[offset : offset + remaining_bytes]
-        self._data_frame = (remaining_bytes - len(chunk), kind, priority, flow_id)
-        self.lease.record_activity()
-        if flow_id in self._calls:
+        remaining_bytes -= len(chunk)
+        self._data_frame = (remaining_bytes, kind, flow_id) if remaining_bytes else None
+        if flow_id in self._calls and flow_id not in self._inflows.flows:
             self._collect_response(flow_id, priority)
-        is_last = kind != _DATA and len(chunk) == remaining_bytes
+        is_last = kind != Kind.DATA and not remaining_bytes
         if self.lease.record_chunk(is_last):
             self._outflows.add_frame(Kind.PONG)
         if chunk or is_last:
-            self._inflows.receive_chunk(flow_id, max(priority, 1), chunk, is_last)
+            self._inflows.receive_chunk(flow_id, chunk, is_last)
         return offset + len(chunk)
 
     def _collect_response(self, call_id: int, priority: int) -> None:
         """Resolve a plain call with the whole of a `BulkData` response."""
-        if call_id in self._inflows.flows:
-            return
         content = bytearray()
 
         def append_chunk(chunk: memoryview) -> None:
@@ -366,32 +350,30 @@ class Connection:
         )
 
     def _dispatch_frame(self, kind: int, priority: int, frame_id: int, body: bytes) -> None:
-        if self._handler is None or self.closed.done():
-            return
         try:
-            if kind == _REJECTION:
+            if self._fragments is not None and kind > Kind.FRAGMENT:
+                body, self._fragments = bytes(self._fragments) + body, None
+            if kind == Kind.NOTIFICATION and self._is_open:
+                self._handler.handle_notification(self, body)
+            elif self.closed.done():
+                return
+            elif kind == Kind.REJECTION:
                 refusal = _decode_refusal(body)
                 logger.warning("%s closed the connection: %s", self.identity.name, refusal)
                 self._finish_connection(refusal)
-            elif not self.greeted.done():
+            elif not self._is_open:
                 self._check_greeting(msgspec.msgpack.decode(body, type=Greeting))
-            elif kind >= _NOTIFICATION:
-                if self._fragments:
-                    body, self._fragments = bytes(self._fragments) + body, bytearray()
-                if kind == _NOTIFICATION:
-                    self._handler.handle_notification(self, body)
-                else:
-                    self.lease.record_activity()
-                    self._dispatch_call_frame(self._handler, kind, priority, frame_id, body)
-            elif kind == _PING:
-                self._outflows.add_frame(Kind.PONG)
-                if self._account:
-                    self._account.refund_answer()
-            elif kind == _FRAGMENT:
+            elif kind > Kind.NOTIFICATION:
+                self.lease.record_activity()
+                self._dispatch_call_frame(kind, priority, frame_id, body)
+            elif kind == Kind.PING:
+                self._outflows.add_prepaid_frame(Kind.PONG)
+            elif kind == Kind.FRAGMENT:
+                self._fragments = self._fragments or bytearray()
                 self._fragments += body
                 if len(self._fragments) > self._max_frame_bytes:
                     raise RefusalError("message_too_large", f"fragments exceed {self._max_frame_bytes} bytes")
-            elif kind > _PONG and self._account:
+            elif kind > Kind.PONG and self._account:
                 self._account.handle_frame(kind, priority, frame_id)
         except _DECODE_ERRORS as error:
             logger.warning("malformed message from %s: %s", self.identity.name, error)
@@ -399,15 +381,13 @@ class Connection:
         except RefusalError as error:
             self.reject_peer(error.code, str(error))
         except Exception:
-            # An escaping error would repeat or lose frames, under a bandwidth cap those of other peers too.
+            # An escaping error would repeat or lose frames.
             logger.exception("a message from %s failed", self.identity.name)
             self.abort()
 
-    def _dispatch_call_frame(
-        self, handler: Handler, kind: int, priority: int, frame_id: int, body: bytes
-    ) -> None:
+    def _dispatch_call_frame(self, kind: int, priority: int, frame_id: int, body: bytes) -> None:
         if kind == Kind.REQUEST:
-            self._answer_request(handler, frame_id, body)
+            self._answer_request(frame_id, body)
         elif kind == Kind.RESPONSE:
             self._resolve_call(frame_id, body)
             self._inflows.end_flow(
@@ -424,8 +404,7 @@ class Connection:
             flow.handle_priority_request(max(priority, 1))
 
     def _resolve_call(self, call_id: int, result: bytes | Exception) -> None:
-        self._watched_ids.discard(call_id)
-        self._replaceable_ids.discard(call_id)
+        self._watched.pop(call_id, None)
         future = self._calls.pop(call_id, None)
         if future is None or future.done():
             return
@@ -441,16 +420,17 @@ class Connection:
             if local != remote:
                 message = f"{name} mismatch: {self.identity.name} has {remote!r} instead of {local!r}"
                 raise RefusalError(f"{name}_mismatch", message)
-        self._outflows.set_peer_cap(greeting.downlink_bytes_per_s)
+        self._outflows.set_peer_rates(greeting)
         self.greeted.set_result(None)
+        self._is_open = True
         if self._account:
             self._account.open()
 
-    def _answer_request(self, handler: Handler, call_id: int, body: bytes) -> None:
+    def _answer_request(self, call_id: int, body: bytes) -> None:
         try:
             if len(self._request_tasks) + len(self._outflows.flows) >= _MAX_CONCURRENT_REQUESTS:
                 raise RefusalError("busy", f"more than {_MAX_CONCURRENT_REQUESTS} concurrent requests")
-            response = handler.handle_request(self, body)
+            response = self._handler.handle_request(self, body)
         except RefusalError as error:
             self._outflows.add_refusal(call_id, error)
             return
@@ -481,10 +461,10 @@ class Connection:
     def _finish_connection(self, reason: Exception) -> None:
         if self.closed.done():
             return
-        self.close_reason = reason
+        self.close_reason, self._is_open = reason, False
         self.closed.set_result(None)
         self._outflows.close()
-        self._stream.close()
+        self._outflows.stream.close()
         self._link.detector.remove_lease(self.lease)
         if not self.greeted.done():
             self.greeted.set_result(reason)

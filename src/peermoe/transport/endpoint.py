@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from typing import Any, Final, Literal
 
 from peermoe.config import BYTES_PER_MEGABIT, Credentials, LinkConfig, split_address
@@ -29,7 +29,6 @@ from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
 from peermoe.transport.meter import ByteMeter
 from peermoe.transport.network import TLS_NETWORK, Network
-from peermoe.transport.pacer import Pacer
 from peermoe.transport.pool import Peer as Peer
 from peermoe.transport.pool import PeerPool
 from peermoe.transport.stream import TlsStream
@@ -44,8 +43,6 @@ _BACKGROUND_TIMEOUT_RATIO: Final = 3
 _MAX_HANDSHAKE_COUNT: Final = 2048
 # The rest of a TCP handshake after SYN_BYTES, and the close.
 _IDLE_CONNECTION_BYTES: Final = 210
-# The share of a link's rate that is left after TCP/IP and Ethernet headers.
-_PAYLOAD_SHARE: Final = 0.95
 
 
 class ShortUptimeError(ConnectionError):
@@ -74,36 +71,23 @@ class Endpoint:
         # Dictionaries keep the order of connections independent of their memory addresses.
         self.connections: dict[Connection, None] = {}
         # node name -> its protocol version, if its last connection was refused because of that
-        self._mismatched_versions: dict[str, int] = {}
+        self.version_mismatches: dict[str, int] = {}
         self._credentials = credentials
-        self._tasks = tasks
+        self.tasks = tasks
         self._streams = streams
         self._source_host = source_host
         self._partition: PartitionScope = "none"
         self._closed_peer_bytes = 0
         self.commands = CommandLimit(limiter) if limiter and not limiter.is_clinic else None
         self._handshakes = ConnectionLimit(_MAX_HANDSHAKE_COUNT)
-        uplink_rate, downlink_rate = (
-            link.uplink_mbps * BYTES_PER_MEGABIT,
-            link.downlink_mbps * BYTES_PER_MEGABIT,
-        )
-        downlink = Downlink(Pacer(downlink_rate) if link.enforce else None)
-        uplink = Uplink(
-            uplink_rate * (1 if link.enforce else _PAYLOAD_SHARE),
-            downlink.set_uplink_backlog,
-            is_capped=link.enforce,
-        )
-        self.detector = FailureDetector(
-            COORDINATOR_POLICY if self.identity.role == tls.COORDINATOR_ROLE else CLINIC_POLICY,
-            lambda: uplink.estimator.is_congested,
-        )
-        uplink.sample_idle_path = self.detector.sample_idle_path
-        self.link = Link(
-            Greeting(PROTOCOL_VERSION, network, downlink_rate if link.enforce else None),
-            uplink,
-            downlink,
+        policy = COORDINATOR_POLICY if self.identity.role == tls.COORDINATOR_ROLE else CLINIC_POLICY
+        self.detector = FailureDetector(policy, lambda: self.link.uplink.estimator.is_congested)
+        downlink_cap = link.downlink_mbps * BYTES_PER_MEGABIT if link.enforce else None
+        self.link: Link = Link(
+            Greeting(PROTOCOL_VERSION, network, downlink_cap, int(min(1000 * link.downlink_mbps, 1e9))),
+            Uplink(link.uplink_mbps * BYTES_PER_MEGABIT, link.enforce, self.detector.sample_idle_path),
+            Downlink(downlink_cap),
             self.detector,
-            Pacer(uplink_rate) if link.enforce else None,
             self._authorise_connection,
             limiter,
         )
@@ -111,7 +95,7 @@ class Endpoint:
 
     def start_listening(self, address: str, meter: ByteMeter | None = None) -> None:
         streams = self._streams.accept_streams(address, self._credentials, meter)
-        self._tasks.start_service(self._accept_connections(streams))
+        self.tasks.start_service(self._accept_connections(streams))
 
     def reload_credentials(self) -> None:
         """Use the current certificate files for new connections."""
@@ -126,10 +110,10 @@ class Endpoint:
         on_connect: Callable[[], None] = lambda: None,
     ) -> Connection:
         """Open a connection outside the pool. Raises OSError, or RefusalError if either side refuses."""
-        stream = await self._connect_stream(address, credentials)
-        on_connect()
-        async with limit_running_time(handshake_timeout_s):
-            return await self._greet_peer(address, stream, await _complete_handshake(stream))
+        with _close_on_error(await self._connect_stream(address, credentials)) as stream:
+            on_connect()
+            async with limit_running_time(handshake_timeout_s):
+                return await self._greet_peer(address, stream, await stream.complete_handshake())
 
     async def dial_coordinator(
         self,
@@ -153,27 +137,24 @@ class Endpoint:
         await limiter.wait_for_tokens(CLIENT_HELLO_BYTES if wait_s else cost_factor * DIAL_BYTES, rank)
         limiter.charge_bytes(cost_factor * SYN_BYTES)
         hint = tls.WAIT_HINT_FORMAT.format(wait_s) if wait_s else ""
-        stream = await self._connect_stream(address, credentials, hint)
-        if min_uptime_s:
-            limiter.charge_bytes(cost_factor * _IDLE_CONNECTION_BYTES)
-            await _require_uptime(stream, min_uptime_s)
-        async with limit_running_time(handshake_timeout_s + wait_s):
-            # No tokens are held during the TCP handshake, so an unreachable address delays no other.
-            with contextlib.ExitStack() as cleanup:
-                cleanup.callback(stream.close)
+        with _close_on_error(await self._connect_stream(address, credentials, hint)) as stream:
+            if min_uptime_s:
+                limiter.charge_bytes(cost_factor * _IDLE_CONNECTION_BYTES)
+                await _require_uptime(stream, min_uptime_s)
+            async with limit_running_time(handshake_timeout_s + wait_s):
+                # No tokens are held during the TCP handshake, so an unreachable address delays no other.
                 byte_count = cost_factor * (HANDSHAKE_BYTES - SYN_BYTES)
                 await limiter.wait_for_tokens(CLIENT_HELLO_BYTES - SYN_BYTES if wait_s else byte_count, -1)
                 limiter.charge_bytes(byte_count)
-                cleanup.pop_all()
-            on_connect()
-            try:
-                certificate = await _complete_handshake(stream)
-            except (OSError, asyncio.CancelledError) as error:
-                if not isinstance(error, ssl.SSLCertVerificationError):
-                    # A TLS 1.3 client's handshake ends with the server's first answer, so none has arrived.
-                    limiter.charge_bytes(cost_factor * CLIENT_HELLO_BYTES - byte_count)
-                raise
-            connection = await self._greet_peer(address, stream, certificate)
+                on_connect()
+                try:
+                    certificate = await stream.complete_handshake()
+                except (OSError, asyncio.CancelledError) as error:
+                    if not isinstance(error, ssl.SSLCertVerificationError):
+                        # A client's handshake ends with the server's first answer, which is missing.
+                        limiter.charge_bytes(cost_factor * CLIENT_HELLO_BYTES - byte_count)
+                    raise
+                connection = await self._greet_peer(address, stream, certificate)
         connection.send_advance(ADVANCE_BYTES)
         return connection
 
@@ -203,12 +184,6 @@ class Endpoint:
             elif connection.is_partitioned:
                 connection.abort()
 
-    def map_version_mismatches(self) -> dict[str, int]:
-        """Map each node that is refused because of its protocol version to that version."""
-        for connection in self.connections if self._mismatched_versions else ():
-            self._record_version(connection)
-        return self._mismatched_versions
-
     def count_peer_bytes(self) -> int:
         """Return the bytes sent to clinics, without TLS and TCP/IP headers."""
         return self._closed_peer_bytes + sum(map(_get_peer_bytes, self.connections))
@@ -236,18 +211,18 @@ class Endpoint:
         self.connections[connection] = None
         if identity.role == self.identity.role == tls.CLINIC_ROLE:
             self._pool.add_connection(connection)
+        connection.greeted.add_done_callback(lambda _: self._record_version(connection))
         connection.closed.add_done_callback(lambda _: self._forget_connection(connection))
         return self.handlers[identity.role]
 
     def _record_version(self, connection: Connection) -> None:
         if connection.peer_protocol_version == self.link.greeting.protocol_version:
-            self._mismatched_versions.pop(connection.identity.name, None)
+            self.version_mismatches.pop(connection.identity.name, None)
         elif connection.peer_protocol_version is not None:
-            self._mismatched_versions[connection.identity.name] = connection.peer_protocol_version
+            self.version_mismatches[connection.identity.name] = connection.peer_protocol_version
 
     def _forget_connection(self, connection: Connection) -> None:
-        self._record_version(connection)
-        self.connections.pop(connection, None)
+        del self.connections[connection]
         self._closed_peer_bytes += _get_peer_bytes(connection)
 
     async def _dial_peer(self, address: str, on_connect: Callable[[], None]) -> Connection:
@@ -267,16 +242,19 @@ class Endpoint:
 
     async def _accept_connections(self, streams: AsyncIterator[tuple[TlsStream, str]]) -> None:
         async for stream, host in streams:
-            self._tasks.start_task(self._serve_stream(stream, host))
+            self.tasks.start_task(self._serve_stream(stream, host))
 
     async def _serve_stream(self, stream: TlsStream, host: str) -> None:
         # A clinic may first require an uptime of this coordinator.
-        idle_s = self.link.limiter.reconnection_s if self.commands and self.link.limiter else 0
+        commands = self.commands
+        idle_s = self.link.limiter.reconnection_s if commands and self.link.limiter else 0
         with contextlib.suppress(OSError):
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S + idle_s):
-                with self._handshakes.track_connection(host):
-                    is_unpaid = await self._hold_unpaid_host(stream, host)
-                    certificate = await _complete_handshake(stream)
+                with _close_on_error(stream), self._handshakes.track_connection(host):
+                    is_unpaid = commands and await commands.wait_before_handshake(
+                        host, stream.peek_client_hello
+                    )
+                    certificate = await stream.complete_handshake()
                 if self.serve_http and (stream.is_http or not certificate):
                     self.serve_http(stream, host)
                     return
@@ -286,20 +264,11 @@ class Endpoint:
                 connection = self._open_connection(stream, certificate)
                 await asyncio.shield(connection.greeted)
                 is_member = connection.identity.key not in self.revoked_keys
-                if connection.peer_protocol_version is None and self.commands and is_member:
+                if connection.peer_protocol_version is None and commands and is_member:
                     # Only a node sends a greeting, and has paid for its handshake.
-                    self.commands.charge_handshake(connection.identity.key, Source(host, False))
+                    commands.charge_handshake(connection.identity.key, Source(host, False))
                 elif is_unpaid and is_member and not connection.closed.done():
                     connection.send_advance(DIAL_BYTES)
-
-    async def _hold_unpaid_host(self, stream: TlsStream, host: str) -> bool:
-        if not self.commands:
-            return False
-        with contextlib.ExitStack() as cleanup:
-            cleanup.callback(stream.close)
-            is_unpaid = await self.commands.wait_before_handshake(host, stream.peek_client_hello)
-            cleanup.pop_all()
-        return is_unpaid
 
     async def _greet_peer(self, address: str, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
         connection = self._open_connection(stream, certificate)
@@ -319,19 +288,16 @@ class Endpoint:
 
 
 async def _require_uptime(stream: TlsStream, uptime_s: float) -> None:
-    """Raise ShortUptimeError, unless the connection stays open for `uptime_s`."""
-    with contextlib.ExitStack() as cleanup:
-        cleanup.callback(stream.close)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(uptime_s):
-                await stream.wait_until_readable()
-            raise ShortUptimeError(f"the coordinator restarts in a loop, and must run for {uptime_s:.0f} s")
-        cleanup.pop_all()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(uptime_s):
+            await stream.wait_until_ready()
+        raise ShortUptimeError(f"the coordinator restarts in a loop, and must run for {uptime_s:.0f} s")
 
 
-async def _complete_handshake(stream: TlsStream) -> dict[str, Any]:
+@contextlib.contextmanager
+def _close_on_error(stream: TlsStream) -> Iterator[TlsStream]:
     try:
-        return await stream.complete_handshake()
+        yield stream
     except BaseException:
         stream.close()
         raise

@@ -1,12 +1,11 @@
 """The wire format of a connection: a header, then a body."""
 
-import enum
 import struct
 from typing import Annotated, Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 5
+PROTOCOL_VERSION: Final = 6
 
 # Body length, kind, priority, and the id of a call or flow.
 HEADER: Final = struct.Struct("<IBBI")
@@ -18,12 +17,12 @@ CONTROL_PRIORITY: Final = 0
 NON_URGENT_PRIORITY: Final = 110
 # From this priority on, a flow yields the receiver's downlink to the receiver's more urgent downloads.
 BACKGROUND_PRIORITY: Final = 150
-# From this priority on, its acknowledgements also yield the receiver's uplink to a long, urgent upload.
-DEFERRABLE_PRIORITY: Final = 200
 LOWEST_PRIORITY: Final = 255
 
 
-class Kind(enum.IntEnum):
+class Kind:
+    """Plain integers, because reading an enumeration's member costs as much as parsing a header."""
+
     GREETING = 0
     REJECTION = 1
     PING = 2
@@ -52,3 +51,5 @@ class Greeting(msgspec.Struct, frozen=True, array_like=True):
     network: str
     # The sender's bandwidth cap, which its peers observe.
     downlink_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] | None
+    # Its declared downlink, which is only a first estimate. 0 if it is unknown.
+    downlink_kbps: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)] = 0

@@ -1,24 +1,18 @@
 """The flows of bulk data that a node receives, and their priorities across its connections.
 
 A sender orders only its own flows. So while an urgent download runs, the receiver tells its other peers to
-suspend their background flows. That needs no knowledge of the downlink's rate.
+suspend their background flows. That needs no knowledge of the downlink's rate. A bandwidth cap suspends all
+flows in the same way, while the bytes received are ahead of it.
 """
 
 import asyncio
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable
 from typing import Final
 
-from peermoe.transport.frames import (
-    BACKGROUND_PRIORITY,
-    DEFERRABLE_PRIORITY,
-    LOWEST_PRIORITY,
-    NON_URGENT_PRIORITY,
-    PUSH_BIT,
-    Kind,
-)
+from peermoe.transport.frames import BACKGROUND_PRIORITY, LOWEST_PRIORITY, NON_URGENT_PRIORITY, PUSH_BIT, Kind
+from peermoe.transport.meter import estimate_wire_bytes
 from peermoe.transport.outflows import Outflows
-from peermoe.transport.pacer import Pacer
 from peermoe.transport.uplink import SAMPLE_S
 
 # The periods that a new urgent download gets for its round trip and TCP's start.
@@ -28,8 +22,8 @@ _START_PERIOD_COUNT: Final = 4
 _MIN_URGENT_SHARE: Final = 1 / 16
 # Above this share of its peak rate, the downlink may be what delays a download.
 _MIN_SATURATED_SHARE: Final = 1 / 3
-# Under a bandwidth cap, the periods of data that may wait behind the sockets.
-_MAX_BACKLOG_PERIOD_COUNT: Final = 3
+# The time by which the bytes received may be ahead of a bandwidth cap. It covers a resumption's round trip.
+_MAX_EXCESS_S: Final = 2 * SAMPLE_S
 
 
 class Inflow:
@@ -49,12 +43,15 @@ class Inflow:
         return self.priority < NON_URGENT_PRIORITY and not self.flow_id & PUSH_BIT
 
     def raise_priority(self, priority: int) -> None:
-        if self.owner and priority < self.priority:
-            self.owner.change_priority(self, priority)
+        if (owner := self.owner) and priority < self.priority:
+            owner.downlink.count_flow(owner, self, -1)
+            self.priority = priority
+            owner.downlink.count_flow(owner, self, 1)
+            owner.outflows.add_frame(Kind.PRIORITY, b"", self.flow_id, priority)
 
-    def cancel(self) -> None:
+    def cancel(self, error: Exception | None = None) -> None:
         if owner := self.owner:
-            owner.end_flow(self.flow_id, ConnectionAbortedError("the download was cancelled"))
+            owner.end_flow(self.flow_id, error or ConnectionAbortedError("the download was cancelled"))
             owner.outflows.add_frame(Kind.CANCEL, b"", self.flow_id)
 
 
@@ -63,73 +60,46 @@ class Inflows:
 
     def __init__(self, downlink: "Downlink", outflows: Outflows) -> None:
         self.flows: dict[int, Inflow] = {}
+        self.downlink = downlink
         self.outflows = outflows
-        # The highest priority value that the peer may send.
-        self.priority_limit = LOWEST_PRIORITY
-        self._downlink = downlink
-        # flow id -> the chunks that the bandwidth cap has not released yet, and whether each is the last
-        self._held_chunks: dict[int, deque[tuple[bytes, bool]]] = {}
 
     def add_flow(self, flow_id: int, flow: Inflow) -> None:
         self.end_flow(flow_id, ConnectionAbortedError("the peer has reused the flow's id"))
         flow.flow_id, flow.owner, self.flows[flow_id] = flow_id, self, flow
-        self._downlink.count_flow(self, flow, 1)
+        self.downlink.count_flow(self, flow, 1)
 
     def end_flow(self, flow_id: int, error: Exception | None) -> None:
         if flow := self.flows.pop(flow_id, None):
             flow.owner = None
-            self._downlink.count_flow(self, flow, -1)
+            self.outflows.stream.expects_bulk_data &= bool(self.flows)
+            self.downlink.count_flow(self, flow, -1)
             if not flow.ended.done():
                 flow.ended.set_result(error)
 
-    def change_priority(self, flow: Inflow, priority: int) -> None:
-        self._downlink.count_flow(self, flow, -1)
-        flow.priority = priority
-        self._downlink.count_flow(self, flow, 1)
-        self.outflows.add_frame(Kind.PRIORITY, b"", flow.flow_id, priority)
-
-    def set_priority_limit(self, priority: int) -> None:
-        if priority != self.priority_limit:
-            self.priority_limit = priority
-            self.outflows.add_frame(Kind.LIMIT, b"", 0, priority)
-
-    def receive_chunk(self, flow_id: int, priority: int, chunk: memoryview, is_last: bool) -> None:
-        if pacer := self._downlink.pacer:
-            self._held_chunks.setdefault(flow_id, deque()).append((bytes(chunk), is_last))
-            # The cap may reorder one flow's chunks, so each release delivers the oldest.
-            pacer.submit_frame(len(chunk), priority, lambda: self._release_chunk(flow_id))
-            self._downlink.limit_backlog(self, priority)
-        else:
-            self._deliver_chunk(flow_id, chunk, is_last)
-
-    def _release_chunk(self, flow_id: int) -> None:
-        chunk, is_last = self._held_chunks[flow_id].popleft()
-        if not self._held_chunks[flow_id]:
-            del self._held_chunks[flow_id]
-        self._deliver_chunk(flow_id, memoryview(chunk), is_last)
-
-    def _deliver_chunk(self, flow_id: int, chunk: memoryview, is_last: bool) -> None:
+    def receive_chunk(self, flow_id: int, chunk: memoryview, is_last: bool) -> None:
         if flow := self.flows.get(flow_id):
-            self._downlink.count_bytes(len(chunk), flow.is_urgent)
+            self.outflows.stream.expects_bulk_data = True
+            self.downlink.count_bytes(len(chunk), flow.is_urgent)
             flow.on_data(chunk)
             if is_last:
                 self.end_flow(flow_id, None)
 
 
 class Downlink:
-    def __init__(self, pacer: Pacer | None) -> None:
-        self.pacer = pacer
+    def __init__(self, cap_bytes_per_s: float | None) -> None:
+        self.cap_bytes_per_s = cap_bytes_per_s
         self._loop = asyncio.get_running_loop()
         self._urgent_counts: Counter[Inflows] = Counter()
         self._background_counts: Counter[Inflows] = Counter()
-        self._limited: dict[Inflows, None] = {}
-        # Connections whose flows of a priority value and above fill the bandwidth cap's backlog.
-        self._backlogged: dict[Inflows, int] = {}
+        # connection -> the highest priority value that its peer may send, unless that is the lowest priority
+        self._limits: dict[Inflows, int] = {}
+        # When the cap will have covered the bytes received, and the connections that it suspends until then.
+        self._busy_until = 0.0
+        self._capped: dict[Inflows, int] = {}
         self._urgent_until = self._saturated_until = self._saturated_by_urgent_until = 0.0
-        self._is_uplink_backlogged = False
         self._period_end = 0.0
         self._period_bytes = self._period_urgent_bytes = self._peak_period_bytes = 0
-        self._is_update_scheduled = self._is_timer_running = False
+        self._next_update: asyncio.Handle | None = None
 
     def count_flow(self, inflows: Inflows, flow: Inflow, change: int) -> None:
         if flow.is_urgent:
@@ -143,13 +113,7 @@ class Downlink:
         counts[inflows] += change
         if not counts[inflows]:
             del counts[inflows]
-        if self._limited or self._is_uplink_backlogged or (self._urgent_counts and self._background_counts):
-            self._schedule_update()
-
-    def set_uplink_backlog(self, is_backlogged: bool) -> None:
-        if is_backlogged != self._is_uplink_backlogged:
-            self._is_uplink_backlogged = is_backlogged
-            self._schedule_update()
+        self._schedule_update(0.0)
 
     def count_bytes(self, byte_count: int, is_urgent: bool) -> None:
         if (now := self._loop.time()) >= self._period_end:
@@ -163,55 +127,39 @@ class Downlink:
             if self._period_urgent_bytes >= _MIN_SATURATED_SHARE * self._peak_period_bytes:
                 self._saturated_by_urgent_until = self._saturated_until
             if self._period_urgent_bytes >= _MIN_URGENT_SHARE * self._peak_period_bytes:
-                self._urgent_until = max(self._urgent_until, now + 2 * SAMPLE_S)
+                self._urgent_until = max(self._urgent_until, max(now, self._busy_until) + 2 * SAMPLE_S)
+
+    def charge_cap(self, inflows: Inflows, byte_count: int) -> None:
+        assert self.cap_bytes_per_s
+        now = self._loop.time()
+        self._busy_until = max(self._busy_until, now) + estimate_wire_bytes(byte_count) / self.cap_bytes_per_s
+        if self._busy_until > now + _MAX_EXCESS_S and inflows.flows and inflows not in self._capped:
+            self._capped[inflows] = 0
+            self._schedule_update(0.0)
 
     def is_bottleneck(self, priority: int) -> bool:
         """Whether this node delays its downloads at `priority`, so that a second source would not help."""
-        if priority < NON_URGENT_PRIORITY:
-            return self._loop.time() < self._saturated_by_urgent_until
-        is_suspended = priority >= BACKGROUND_PRIORITY and bool(self._limited)
-        return is_suspended or self._loop.time() < self._saturated_until
+        is_urgent = priority < NON_URGENT_PRIORITY
+        is_suspended = self._capped or (priority >= BACKGROUND_PRIORITY and self._limits)
+        saturated_until = self._saturated_by_urgent_until if is_urgent else self._saturated_until
+        return bool(is_suspended) or self._loop.time() < saturated_until
 
-    def limit_backlog(self, inflows: Inflows, priority: int) -> None:
-        """The cap acts behind the socket, so only suspending the senders keeps the wire at its rate."""
-        if priority < self._backlogged.get(inflows, LOWEST_PRIORITY + 1) and self._is_backlogged(priority):
-            self._backlogged[inflows] = max(priority, 1)
-            self._schedule_update()
-
-    def _is_backlogged(self, priority: int) -> bool:
-        assert self.pacer
-        return self.pacer.compute_backlog_s(priority) > _MAX_BACKLOG_PERIOD_COUNT * SAMPLE_S
-
-    def _schedule_update(self) -> None:
-        if not self._is_update_scheduled:
-            self._is_update_scheduled = True
-            self._loop.call_soon(self._update_limits)
-
-    def _handle_timer(self) -> None:
-        self._is_timer_running = False
-        self._backlogged = {
-            inflows: priority
-            for inflows, priority in self._backlogged.items()
-            if self._is_backlogged(priority)
-        }
-        self._update_limits()
+    def _schedule_update(self, delay_s: float) -> None:
+        if self._limits or self._capped or (self._urgent_counts and self._background_counts):
+            if self._next_update:
+                self._next_update.cancel()
+            self._next_update = self._loop.call_later(delay_s, self._update_limits)
 
     def _update_limits(self) -> None:
-        self._is_update_scheduled = False
-        limits = dict.fromkeys(self._limited, LOWEST_PRIORITY)
-        if self._is_uplink_backlogged:
-            limits |= dict.fromkeys(self._background_counts, DEFERRABLE_PRIORITY - 1)
-        if self._loop.time() < self._urgent_until:
-            for inflows in self._background_counts:
-                if len(self._urgent_counts) > (inflows in self._urgent_counts):
-                    limits[inflows] = BACKGROUND_PRIORITY - 1
-        for inflows, priority in self._backlogged.items():
-            limits[inflows] = min(limits.get(inflows, LOWEST_PRIORITY), priority - 1)
-        for inflows, limit in limits.items():
-            inflows.set_priority_limit(limit)
-        self._limited = {inflows: None for inflows, limit in limits.items() if limit < LOWEST_PRIORITY}
-        if not self._is_timer_running and (
-            self._limited or (self._urgent_counts and self._background_counts)
-        ):
-            self._is_timer_running = True
-            self._loop.call_later(SAMPLE_S, self._handle_timer)
+        now, limits = self._loop.time(), {}
+        if self._busy_until <= now + _MAX_EXCESS_S:
+            self._capped.clear()
+        for inflows in self._background_counts if now < self._urgent_until else ():
+            if len(self._urgent_counts) > (inflows in self._urgent_counts):
+                limits[inflows] = BACKGROUND_PRIORITY - 1
+        limits |= self._capped
+        for inflows in self._limits | limits:
+            if limits.get(inflows) != self._limits.get(inflows):
+                inflows.outflows.add_frame(Kind.LIMIT, b"", 0, limits.get(inflows, LOWEST_PRIORITY))
+        self._limits = limits
+        self._schedule_update(SAMPLE_S)

@@ -10,7 +10,6 @@ import bisect
 import enum
 import math
 from collections import deque
-from collections.abc import Iterator
 from typing import Final, Protocol
 
 from peermoe.transport.allowance import (
@@ -29,6 +28,8 @@ _ETHERNET_SEGMENT_BYTES: Final = 1448
 # A bucket keeps this share of its capacity for reconnections and control frames. A clinic's keeps at most the
 # first value, and a coordinator's the second for each clinic.
 _RESERVE_SHARE, _MAX_RESERVE_BYTES, _MAX_COORDINATOR_RESERVE_BYTES = 0.6, 44 << 10, 8 << 10
+# Of the reserve. The gap keeps two buckets from passing the same tokens back and forth.
+_LOW_SHARE: Final = 0.75
 # A ledger backlog leaves this share of a round's grant to the control frames. The shared parts may need it.
 _ROUND_CONTROL_SHARE: Final = 0.1
 # A longer queue of frames, such as a ledger backlog, has the priority of bulk data.
@@ -61,7 +62,7 @@ class Priority(enum.IntEnum):
 
 
 class Sender(Protocol):
-    def add_frame(self, kind: Kind, body: bytes = b"", frame_id: int = 0, priority: int = 0) -> None: ...
+    def add_frame(self, kind: int, body: bytes = b"", frame_id: int = 0, priority: int = 0) -> None: ...
 
     def count_bulk_bytes(self) -> int: ...
 
@@ -134,9 +135,10 @@ class ByteLimiter:
 
     @property
     def is_low(self) -> bool:
-        """The gap below the reserve keeps two buckets from passing the same tokens back and forth."""
+        """Whether this bucket needs a refill, or a peer waits for its tokens."""
         self._refill_tokens()
-        return self._level < 0.75 * self._reserve
+        is_requested = self._requests[Priority.CONTROL] or self._requests[Priority.BULK]
+        return self._level < _LOW_SHARE * self._reserve or bool(is_requested)
 
     @property
     def is_depleted(self) -> bool:
@@ -267,7 +269,10 @@ class ByteLimiter:
 
     def charge_bytes(self, byte_count: float) -> None:
         """A negative `byte_count` is a refund."""
-        round_bytes = max(min(byte_count, self._round_level), 0)
+        if 0 <= byte_count <= self._round_level:
+            self._round_level -= byte_count
+            return
+        round_bytes = self._round_level if byte_count > 0 else 0
         self._round_level -= round_bytes
         self._level -= byte_count - round_bytes
         if byte_count < 0 or (self._refillable and self._needs_refill()):
@@ -309,7 +314,7 @@ class ByteLimiter:
 
     def _needs_refill(self) -> bool:
         """A coordinator also collects for the clinics that have asked it."""
-        return self.is_low or self._is_forwarding
+        return self._level < _LOW_SHARE * self._reserve or self._is_forwarding
 
     def _count_forwarded_bytes(self) -> float:
         """Return what a coordinator collects for the clinics, beyond its own capacity."""
@@ -355,6 +360,7 @@ class ByteLimiter:
     def _dispatch_tokens(self) -> None:
         """Serve this node's senders, then its peers' requests, and then request what is still missing."""
         self._is_dispatch_due = False
+        self._refill_tokens()
         used_bytes = self._resume_senders(Priority.CONTROL, 0)
         peer_count = max(len(self._accounts), self._clinic_count)
         urgent_bytes = max(
@@ -407,8 +413,9 @@ class ByteLimiter:
             available_bytes, byte_count = account.count_tokens(priority) - used_bytes, account.estimate_cost()
             if available_bytes >= min(byte_count, account.cost_factor * _MIN_CHUNK_BYTES):
                 del self._blocked[account]
+                # Frames are charged at once, and bulk data when it is written.
+                used_bytes += 0 if account.has_frames else min(byte_count, available_bytes)
                 account.sender.resume_writing()
-                used_bytes += min(byte_count, available_bytes)
             else:
                 if priority == Priority.BULK and self.is_clinic:
                     # For the control frames that follow.
@@ -444,16 +451,24 @@ class Account:
     def __init__(self, limiter: ByteLimiter, sender: Sender, segment_bytes: int, cost_factor: int) -> None:
         """`cost_factor` is the number of coordinators at whose address the connection's bytes count."""
         self.sender = sender
-        self._limiter = limiter
-        self._segment_bytes = segment_bytes or _ETHERNET_SEGMENT_BYTES
         self.cost_factor = cost_factor
-        self._frames: deque[tuple[Kind, bytes | memoryview, int, int]] = deque()
+        self._limiter = limiter
+        # Each further segment has its headers, and every second one an acknowledgement.
+        self._byte_cost = cost_factor * (1 + 78 / (segment_bytes or _ETHERNET_SEGMENT_BYTES) + 22 / 16384)
+        self._write_cost = cost_factor * WRITE_BYTES
+        self._frames: deque[tuple[int, bytes | memoryview, int, int]] = deque()
         self._queued_bytes = self._retransmitted_bytes = 0
-        # The part of the next write that is paid already. The dialer has paid for the greetings.
-        self._prepaid_bytes = math.inf
         self._requested: set[Priority] = set()
         self._probed_at = limiter._loop.time()
         self._is_open = False
+
+    @property
+    def has_frames(self) -> bool:
+        return self._queued_bytes > 0
+
+    @property
+    def is_overflowing(self) -> bool:
+        return len(self._frames) > _MAX_FRAME_COUNT
 
     @property
     def priority(self) -> Priority:
@@ -483,47 +498,57 @@ class Account:
         self._frames.clear()
         self._queued_bytes = 0
 
-    def queue_frame(self, kind: Kind, body: bytes, frame_id: int, priority: int) -> bool:
-        """Return False if the queue is too long."""
+    def admit_frame(self, kind: int, body: bytes, frame_id: int, priority: int, starts_write: bool) -> bool:
+        """Pay for the frame, or return False and keep it until `take_frames`."""
+        limiter, byte_count = self._limiter, HEADER.size + len(body)
+        if kind == Kind.NOTIFICATION and not self._queued_bytes:
+            # Nearly every frame of a large network's round ends here.
+            cost = self._byte_cost * byte_count + self._write_cost * starts_write
+            if cost <= limiter._round_level and limiter._level >= 0 and byte_count <= _MAX_CONTROL_BYTES:
+                limiter._round_level -= cost
+                return True
+        if kind < Kind.FRAGMENT:
+            self.charge_write(byte_count, starts_write)
+            return True
+        self._queued_bytes += byte_count
+        if not self._frames and self._pay_for_frame(kind, len(body), starts_write, self.priority):
+            self._queued_bytes = 0
+            return True
         self._frames.append((kind, body, frame_id, priority))
-        self._queued_bytes += HEADER.size + len(body)
-        return len(self._frames) <= _MAX_FRAME_COUNT or self not in self._limiter._blocked
+        self._block_sender()
+        return False
 
-    def take_frames(self) -> Iterator[bytes | memoryview]:
-        """Yield the parts of the frames that the bucket covers. The last one may be a fragment."""
-        max_bytes = self._count_writable_bytes(self.priority) if self._frames else 0
+    def take_frames(self, starts_write: bool) -> list[bytes | memoryview]:
+        """Return the parts of the waiting frames that the bucket covers. The last one may be a fragment."""
+        parts: list[bytes | memoryview] = []
+        token_priority = self.priority
         while self._frames:
             kind, body, frame_id, priority = self._frames[0]
-            is_prepaid = kind == Kind.RESPONSE and self._limiter.is_clinic and len(body) <= _MAX_ANSWER_BYTES
-            if is_prepaid:
-                self._prepaid_bytes += _ANSWER_COST
-                max_bytes += HEADER.size + len(body)
-            elif HEADER.size + len(body) > max_bytes:
-                if (length := max_bytes - HEADER.size) >= _MIN_CHUNK_BYTES / 2:
+            if not self._pay_for_frame(kind, len(body), starts_write and not parts, token_priority):
+                length = min(self._count_writable_bytes(token_priority) - HEADER.size, len(body))
+                if length >= _MIN_CHUNK_BYTES / 2:
+                    self.charge_write(HEADER.size + length, starts_write and not parts)
                     self._frames[0] = kind, memoryview(body)[length:], frame_id, priority
                     self._queued_bytes -= length
-                    yield from (HEADER.pack(length, Kind.FRAGMENT, 0, 0), memoryview(body)[:length])
+                    parts += (HEADER.pack(length, Kind.FRAGMENT, 0, 0), memoryview(body)[:length])
                 self._block_sender()
-                return
+                break
             self._frames.popleft()
             self._queued_bytes -= HEADER.size + len(body)
-            max_bytes -= HEADER.size + len(body)
-            if kind == Kind.REQUEST and not self._limiter.is_clinic:
-                self._prepaid_bytes -= _ANSWER_COST
-                max_bytes -= _ANSWER_COST
-            yield from (HEADER.pack(len(body), kind, priority, frame_id), body)
+            parts += (HEADER.pack(len(body), kind, priority, frame_id), body)
+        return parts
 
-    def limit_bulk_bytes(self, max_bytes: int, written_bytes: int) -> int:
-        """Return how much bulk data may follow `written_bytes`. After 0, the sender waits to be resumed."""
-        byte_count = 0 if self._frames else self._count_writable_bytes(Priority.BULK) - written_bytes
+    def limit_bulk_bytes(self, max_bytes: int) -> int:
+        """Return how much bulk data may be written. After 0, the sender waits to be resumed."""
+        byte_count = 0 if self._frames else self._count_writable_bytes(Priority.BULK)
         if byte_count < min(_MIN_CHUNK_BYTES / 2, self.sender.count_bulk_bytes()):
             self._block_sender()
             return 0
         return min(byte_count, max_bytes)
 
-    def charge_write(self, byte_count: int) -> None:
-        cost, self._prepaid_bytes = max(self._estimate_bytes(byte_count) - self._prepaid_bytes, 0), 0
-        self._limiter.charge_bytes(cost)
+    def charge_write(self, byte_count: int, starts_write: bool) -> None:
+        """Frames that share a write also share its headers."""
+        self._limiter.charge_bytes(self._byte_cost * byte_count + self._write_cost * starts_write)
 
     def charge_retransmissions(self, total_bytes: int) -> None:
         """`total_bytes` is the kernel's count, without the headers, which may be as large."""
@@ -536,9 +561,6 @@ class Account:
         self._limiter.charge_bytes(self.cost_factor * PROBE_BYTES / 2)
         if (byte_count := self._limiter.count_tokens(Priority.CONTROL)) < 0:
             self.request_tokens(Priority.CONTROL, -byte_count)
-
-    def refund_answer(self) -> None:
-        self._prepaid_bytes += self.cost_factor * PROBE_BYTES / 2
 
     def compute_probe_delay(self) -> float:
         """While tokens are short, probes continue at the idle rate, before all other frames."""
@@ -565,7 +587,8 @@ class Account:
 
     def estimate_cost(self) -> int:
         """Return the tokens with which all that waits can be written, whatever the rounding."""
-        return self._estimate_bytes((self._queued_bytes or self.sender.count_bulk_bytes()) + HEADER.size)
+        byte_count = (self._queued_bytes or self.sender.count_bulk_bytes()) + HEADER.size
+        return int(self._byte_cost * byte_count) + self._write_cost
 
     def request_tokens(self, priority: Priority, byte_count: float) -> None:
         if self._is_open and priority not in self._requested:
@@ -604,11 +627,14 @@ class Account:
             self._limiter._blocked[self] = None
             self._limiter._schedule_dispatch()
 
-    def _estimate_bytes(self, byte_count: int) -> int:
-        """Each further segment has its headers, and every second one an acknowledgement."""
-        header_bytes = byte_count * (78 / self._segment_bytes + 22 / 16384)
-        return self.cost_factor * (byte_count + WRITE_BYTES + int(header_bytes))
+    def _pay_for_frame(self, kind: int, length: int, starts_write: bool, priority: Priority) -> bool:
+        limiter = self._limiter
+        if kind == Kind.RESPONSE and limiter.is_clinic and length <= _MAX_ANSWER_BYTES:
+            return True
+        cost = self._byte_cost * (HEADER.size + length) + self._write_cost * starts_write
+        if is_covered := cost <= self.count_tokens(priority):
+            limiter.charge_bytes(cost + _ANSWER_COST * (kind == Kind.REQUEST and not limiter.is_clinic))
+        return is_covered
 
     def _count_writable_bytes(self, priority: Priority) -> int:
-        byte_count = self.count_tokens(priority) / self.cost_factor - WRITE_BYTES
-        return int(byte_count / (1 + 78 / self._segment_bytes + 22 / 16384))
+        return int((self.count_tokens(priority) - self._write_cost) / self._byte_cost)

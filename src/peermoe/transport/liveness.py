@@ -10,7 +10,7 @@ import itertools
 import math
 from collections import deque
 from collections.abc import Callable
-from typing import Final, NamedTuple, Protocol
+from typing import Final, NamedTuple
 
 from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
 from peermoe.transport.meter import TcpStatistics
@@ -61,21 +61,29 @@ CLINIC_POLICY: Final = Policy(9 * TICK_S, 0.3, 32, False)
 COORDINATOR_POLICY: Final = Policy(6 * TICK_S, 0.08, 256, True)
 
 
-class Target(Protocol):
+class Target:
+    """What a lease watches. The defaults are those of a handshake, which cannot be probed."""
+
     # True if nothing that is sent reaches the peer's machine, whatever the kernel's statistics say.
-    is_partitioned: bool
+    is_partitioned = False
 
     def count_awaited(self) -> int:
         """Return the number of calls and downloads that wait for the peer."""
+        return 1
 
-    def count_uploads(self) -> int: ...
+    def count_uploads(self) -> int:
+        return 0
 
     def compute_probe_delay(self) -> float:
         """Return how long the byte limiter postpones the next probe."""
+        return 0.0
+
+    def read_statistics(self) -> TcpStatistics | None:
+        return None
 
     def send_probe(self) -> None: ...
 
-    def read_statistics(self) -> TcpStatistics | None: ...
+    def handle_suspicion(self) -> None: ...
 
     def handle_stall(self) -> None: ...
 
@@ -97,7 +105,6 @@ class Lease:
         self.on_change: Callable[[bool], None] | None = None
         # Whether the outstanding probe is half overdue, and this node's link or overload cannot explain it.
         self.is_suspect = False
-        self.on_suspicion: Callable[[], None] = lambda: None
         # When the detector next looks at this lease, unless a probe is outstanding.
         self.due_at = math.inf
         self.probed_at: float | None = None
@@ -113,7 +120,6 @@ class Lease:
         # Whether this node's uplink has been congested at any tick since the outstanding probe.
         self.has_seen_congestion = False
         self._detector = detector
-        self._awaited_since = 0.0
         self._progress_due_at = math.inf
         self._probe_backoff = 1
         self._probe_offset = self._suspect_ticks = 0
@@ -121,7 +127,10 @@ class Lease:
 
     @property
     def is_idle(self) -> bool:
-        return not (self.target.count_awaited() or self.target.count_uploads())
+        in_use = self._detector._in_use
+        if self in in_use and not (self.target.count_awaited() or self.target.count_uploads()):
+            del in_use[self]
+        return self not in in_use
 
     @property
     def has_statistics(self) -> bool:
@@ -147,6 +156,7 @@ class Lease:
 
     def record_chunk(self, is_last: bool) -> bool:
         """Return whether to report progress: the sender's probe may wait in a proxy, behind its data."""
+        self.record_activity()
         now = self.last_received_at
         is_due = now >= self._progress_due_at and not is_last
         if is_due or is_last or self._progress_due_at == math.inf:
@@ -155,9 +165,11 @@ class Lease:
 
     def expect_answer(self) -> None:
         """Call after adding a call or a flow."""
-        if self.target.count_awaited() + self.target.count_uploads() == 1:
-            self._awaited_since = self._detector.loop.time()
+        in_use, count = self._detector._in_use, self.target.count_awaited() + self.target.count_uploads()
+        if self in self._detector.leases and (count == 1 or self not in in_use):
+            in_use[self] = self._detector.loop.time()
         self._probe_backoff = 1
+        self._detector.record_call()
         self._detector.schedule_lease(self)
 
     def compute_excess_delay(self, now: float) -> float:
@@ -169,11 +181,10 @@ class Lease:
         )
 
     def compute_probe_time(self) -> float:
-        if self.target.count_awaited():
-            factor: float = self._probe_backoff
-        else:
-            factor = _SENDER_PROBE_FACTOR if self.target.count_uploads() else math.inf
-        silent_since = max(self.last_received_at, self._awaited_since)
+        if self.is_idle:
+            return self.last_received_at + self.probe_after_s
+        factor = self._probe_backoff if self.target.count_awaited() else _SENDER_PROBE_FACTOR
+        silent_since = max(self.last_received_at, self._detector._in_use[self])
         return min(self.last_received_at + self.probe_after_s, silent_since + factor * _PROBE_AFTER_S)
 
     def send_probe(self, now: float) -> None:
@@ -203,7 +214,9 @@ class Lease:
             self.is_probe_delivered = not self.target.is_partitioned
             return
         is_acknowledged = after.acked_bytes >= self._probe_offset
-        self.is_probe_delivered = is_acknowledged and not self.is_proxied
+        # A peer whose kernel has closed the receive window is not reading either.
+        is_window_closed = after.unsent_bytes > 0 and not after.unacked_segments
+        self.is_probe_delivered = (is_acknowledged or is_window_closed) and not self.is_proxied
         is_draining = not is_acknowledged and after.delivered_bytes > before.delivered_bytes
         if not self.is_stalled and (is_draining or after.data_segments_in != before.data_segments_in):
             self.silence_s = 0.0
@@ -222,6 +235,8 @@ class FailureDetector:
         self._policy = policy
         self._is_uplink_congested = is_uplink_congested
         self._probed: dict[Lease, None] = {}
+        # The leases that may have a call or a flow, and since when. A holder has hundreds of idle ones.
+        self._in_use: dict[Lease, float] = {}
         self._heap: list[tuple[float, int, Lease]] = []
         self._order = itertools.count()
         # The latest delay of each lease that answered recently. One sample for each lease keeps a single busy
@@ -232,6 +247,8 @@ class FailureDetector:
         # The most peers that have been silent at once in the current outage.
         self._peak_suspect_count = 0
         self._late_answer_times: deque[float] = deque(maxlen=policy.sample_count)
+        # A recent late answer shows busy peers, whose load a failover would raise.
+        self._busy_until, self._called_at = -math.inf, self.loop.time()
         self._idle_queue_delay_s = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = math.inf
@@ -249,12 +266,18 @@ class FailureDetector:
     def remove_lease(self, lease: Lease) -> None:
         self.leases.pop(lease, None)
         self._probed.pop(lease, None)
+        self._in_use.pop(lease, None)
         lease.due_at, lease.probed_at, lease.on_change = math.inf, None, None
-        lease.on_suspicion = lambda: None
 
     def schedule_lease(self, lease: Lease) -> None:
         if lease.probed_at is None and lease in self.leases:
             self._push_lease(lease, lease.compute_probe_time())
+
+    def record_call(self) -> None:
+        """A long idle period counts as a short one: peers that were busy in a round will be in the next."""
+        now = self.loop.time()
+        self._busy_until += max(now - self._called_at - OPERATION_TIMEOUT_S, 0.0)
+        self._called_at = now
 
     def probe_lease(self, lease: Lease) -> None:
         """Probe at once, unless a probe is outstanding."""
@@ -273,12 +296,14 @@ class FailureDetector:
         # A byte that arrives sooner than a round trip is not the answer.
         if queue_delay_s > -lease.min_round_trip_s / 10 and lease.is_idle:
             self._idle_queue_delay_s = min(self._idle_queue_delay_s, queue_delay_s)
-        delay_s = max(
-            min(lease.last_received_at - lease.probed_at, lease.silence_s + TICK_S) - lease.round_trip_s, 0
-        )
+        # `silence_s` lacks the time since the last check, and a stalled lease is checked less often.
+        max_silence_s = lease.silence_s + TICK_S * (_STALLED_TICK_COUNT if lease.is_stalled else 1)
+        delay_s = max(min(lease.last_received_at - lease.probed_at, max_silence_s) - lease.round_trip_s, 0)
         if delay_s < _MAX_SAMPLE_RATIO * self._policy.margin_s:
             if delay_s >= self._policy.margin_s / 2:
                 self._late_answer_times.append(lease.last_received_at)
+                self._busy_until = lease.last_received_at + _DELAY_MEMORY_RATIO * OPERATION_TIMEOUT_S
+                self._called_at = lease.last_received_at
             if delay_s > lease.compute_excess_delay(lease.last_received_at):
                 lease.longest_delay = (delay_s, lease.last_received_at)
             if not lease.is_stalled:
@@ -382,13 +407,10 @@ class FailureDetector:
                 suspects.append(lease)
                 lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
-        # A recent late answer shows busy peers, whose load a failover would raise.
-        busy_since = now - _DELAY_MEMORY_RATIO * OPERATION_TIMEOUT_S
-        has_busy_peers = bool(self._late_answer_times) and self._late_answer_times[-1] > busy_since
-        for lease in () if has_busy_peers else suspects:
+        for lease in () if now < self._busy_until else suspects:
             if lease.is_probe_delivered or not (lease.has_seen_congestion or lease.is_proxied):
                 lease.is_suspect = True
-                lease.on_suspicion()
+                lease.target.handle_suspicion()
         overdue = [lease for lease in suspects if lease.silence_s > self._compute_silence_limit(lease, now)]
         if policy.suspects_own_link:
             overdue = self._exclude_own_link_failures(now, suspects, overdue)
@@ -428,7 +450,7 @@ class FailureDetector:
             return
         watched_count = len(self.leases)
         if not policy.suspects_own_link:
-            watched_count = sum(lease.target.count_awaited() > 0 for lease in self.leases)
+            watched_count = sum(lease.target.count_awaited() > 0 for lease in self._in_use)
         if suspect_count < policy.max_suspect_share * watched_count:
             return
         if now >= self._outage_until:

@@ -4,7 +4,6 @@ import math
 import socket
 import struct
 import time
-from collections import deque
 from typing import NamedTuple
 
 # The fields of Linux's struct tcp_info that `TcpStatistics` lists.
@@ -17,8 +16,8 @@ _HANDSHAKE_BYTES = 5000
 # The SYN-ACK, the FIN and its acknowledgement.
 _UNCOUNTED_SEGMENTS = 3
 _TCP_ESTABLISHED = 1
-# Without acknowledgements, a Linux peer sends new data for about this long, and at most this many segments.
-_SENDING_S, _INITIAL_WINDOW_SEGMENTS = 0.3, 10
+# Without acknowledgements, a Linux peer sends new data for about this long.
+_SENDING_S = 0.3
 
 
 class TcpStatistics(NamedTuple):
@@ -57,38 +56,45 @@ class SocketMeter:
     segment with all of that data. See journal/byte-meter.md.
     """
 
-    def __init__(self, connection: socket.socket) -> None:
-        self._socket = connection
+    def __init__(self, connection: socket.socket, owner: "ByteMeter") -> None:
+        # The socket's count once it is closed.
+        self.final_bytes = 0
+        self._socket, self._owner = connection, owner
         self._header_bytes = _SEGMENT_HEADER_BYTES + 20 * (connection.family == socket.AF_INET6)
-        # (time, byte count) of the last reads
-        self._reads: deque[tuple[float, int]] = deque(maxlen=_INITIAL_WINDOW_SEGMENTS)
-        self._received_bytes = self._data_segment_count = self._duplicate_bytes = 0
+        # The last read, the series of reads that it ends, and that series' bytes at the last reading.
+        self._read_at, self._read_bytes, self._series_bytes, self._counted_series_bytes = 0.0, 0, 0, 0
+        self._acked_bytes = self._received_bytes = self._data_segment_count = self._duplicate_bytes = 0
         # The segments of the last interval with new data that may have been duplicates.
         self._undecided_count = 0
-        self._acked_bytes, self._counted_at, self._acked_at = 0, 0.0, 0.0
-        self._process_bytes = 0
-
-    def record_handshake(self) -> None:
-        self._process_bytes += _HANDSHAKE_BYTES
+        # What this process has read and written, and in how many calls.
+        self._payload_bytes = self._call_count = 0
 
     def record_write(self, byte_count: int) -> None:
-        self._count_in_process(byte_count)
+        self._payload_bytes += byte_count
+        self._call_count += 1
 
     def record_read(self, byte_count: int) -> None:
-        self._count_in_process(byte_count)
-        self._reads.append((time.monotonic(), byte_count + _TLS_RECORD_OVERHEAD_BYTES))
+        self._payload_bytes += byte_count
+        self._call_count += 1
+        if (now := time.monotonic()) - self._read_at > _SENDING_S:
+            self._series_bytes = self._counted_series_bytes = 0
+        self._read_at, self._read_bytes = now, byte_count + _TLS_RECORD_OVERHEAD_BYTES
+        self._series_bytes += self._read_bytes
 
     def count_bytes(self) -> int:
         statistics = read_statistics(self._socket)
-        if not statistics.sent_bytes and self._process_bytes:
+        if not statistics.sent_bytes and self._call_count:
             # gVisor and kernels before 4.19 lack this counter, which any handshake would have raised.
-            return self._process_bytes
+            # Assume Ethernet's segments, each with its own TLS record and acknowledgement.
+            segment_count = self._call_count + self._payload_bytes // _ETHERNET_SEGMENT_BYTES
+            header_bytes = segment_count * (2 * self._header_bytes + _TLS_RECORD_OVERHEAD_BYTES)
+            return _HANDSHAKE_BYTES + self._payload_bytes + header_bytes
         if statistics.acked_bytes != self._acked_bytes:
             # Segments reached the peer after the previous reading, and acknowledged the reads before it.
-            self._acked_bytes, self._acked_at = statistics.acked_bytes, self._counted_at
-        self._counted_at = time.monotonic()
+            self._series_bytes -= self._counted_series_bytes
+        self._acked_bytes, self._counted_series_bytes = statistics.acked_bytes, self._series_bytes
         if new_count := statistics.data_segments_in - self._data_segment_count:
-            if statistics.received_bytes == self._received_bytes and self._reads:
+            if statistics.received_bytes == self._received_bytes and self._read_bytes:
                 self._add_duplicates(new_count, statistics.segment_bytes)
             else:
                 self._undecided_count = new_count - 1
@@ -97,28 +103,21 @@ class SocketMeter:
         header_bytes = self._header_bytes * (statistics.segments_out + statistics.segments_in)
         return statistics.received_bytes + statistics.sent_bytes + header_bytes + self._duplicate_bytes
 
-    def count_final_bytes(self) -> int:
-        """Include the SYN-ACK, and what the kernel sends and receives after the socket is closed."""
+    def close(self) -> None:
+        """Call just before closing the socket. It adds the SYN-ACK, and the traffic after the close."""
         unsent_bytes = 0 if is_retransmitting(self._socket) else read_statistics(self._socket).unsent_bytes
-        return self.count_bytes() + unsent_bytes + _UNCOUNTED_SEGMENTS * self._header_bytes
-
-    def _count_in_process(self, byte_count: int) -> None:
-        """Assume Ethernet's segments, each with its own TLS record and acknowledgement."""
-        segment_count = math.ceil(byte_count / _ETHERNET_SEGMENT_BYTES)
-        self._process_bytes += byte_count + segment_count * (
-            2 * self._header_bytes + _TLS_RECORD_OVERHEAD_BYTES
-        )
+        self.final_bytes = self.count_bytes() + unsent_bytes + _UNCOUNTED_SEGMENTS * self._header_bytes
+        self._owner.release_socket(self)
 
     def _add_duplicates(self, duplicate_count: int, segment_bytes: int) -> None:
-        last_read_at, last_bytes = self._reads[-1]
         # Those before the previous reading: a tail loss probe, then a timeout that doubles.
-        expected_count = 2 + int(math.log2(1 + (time.monotonic() - last_read_at) / _SENDING_S))
+        expected_count = 2 + int(math.log2(1 + (time.monotonic() - self._read_at) / _SENDING_S))
         duplicate_count += min(max(expected_count - duplicate_count, 0), self._undecided_count)
         self._undecided_count = 0
-        min_read_at = max(last_read_at - _SENDING_S, self._acked_at)
-        recent_bytes = sum(count for read_at, count in self._reads if read_at > min_read_at)
         # Only the last read is certain to be unacknowledged, so a large earlier one must not count in full.
-        payload_bytes = min(max(last_bytes, min(recent_bytes, _ETHERNET_SEGMENT_BYTES)), segment_bytes)
+        payload_bytes = min(
+            max(self._read_bytes, min(self._series_bytes, _ETHERNET_SEGMENT_BYTES)), segment_bytes
+        )
         self._duplicate_bytes += duplicate_count * (payload_bytes + _SACK_OPTION_BYTES)
 
 
@@ -126,19 +125,19 @@ class ByteMeter:
     """Counts IP-level bytes in both directions."""
 
     def __init__(self) -> None:
-        self._sockets: dict[socket.socket, SocketMeter] = {}
+        self._sockets: dict[SocketMeter, None] = {}
         self._closed_bytes = 0
 
     def track_socket(self, connection: socket.socket) -> SocketMeter:
-        return self._sockets.setdefault(connection, SocketMeter(connection))
+        self._sockets[socket_meter := SocketMeter(connection, self)] = None
+        return socket_meter
 
-    def release_socket(self, connection: socket.socket) -> None:
-        """Call just before closing `connection`, whether or not it is tracked."""
-        socket_meter = self._sockets.pop(connection, None) or SocketMeter(connection)
-        self._closed_bytes += socket_meter.count_final_bytes()
+    def release_socket(self, socket_meter: SocketMeter) -> None:
+        self._sockets.pop(socket_meter, None)
+        self._closed_bytes += socket_meter.final_bytes
 
     def count_bytes(self) -> int:
-        return self._closed_bytes + sum(map(SocketMeter.count_bytes, self._sockets.values()))
+        return self._closed_bytes + sum(map(SocketMeter.count_bytes, self._sockets))
 
 
 def read_statistics(connection: socket.socket) -> TcpStatistics:
@@ -154,3 +153,13 @@ def is_established(connection: socket.socket) -> bool:
 def is_retransmitting(connection: socket.socket) -> bool:
     """Whether the oldest unacknowledged segment has timed out more than once."""
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2] > 1
+
+
+def estimate_wire_bytes(payload_bytes: int) -> int:
+    """Add the TLS record and TCP/IP headers that a link with a 1,500-byte MTU would carry."""
+    record_bytes = _TLS_RECORD_OVERHEAD_BYTES * math.ceil(payload_bytes / (16 << 10))
+    return (
+        payload_bytes
+        + record_bytes
+        + _SEGMENT_HEADER_BYTES * math.ceil(payload_bytes / _ETHERNET_SEGMENT_BYTES)
+    )

@@ -8,7 +8,7 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator
-from typing import Any, Protocol
+from typing import Any
 
 from peermoe.config import Credentials, split_address
 from peermoe.errors import InputError
@@ -16,7 +16,7 @@ from peermoe.runtime.tasks import Worker
 from peermoe.transport import tls
 from peermoe.transport.dial import connect_socket, create_listener
 from peermoe.transport.liveness import TICK_S
-from peermoe.transport.meter import ByteMeter, is_established
+from peermoe.transport.meter import ByteMeter, SocketMeter, is_established
 from peermoe.transport.stream import TlsStream
 
 logger = logging.getLogger(__name__)
@@ -29,35 +29,20 @@ _HANDSHAKE_THREAD_COUNT = 3
 _MAX_ACCEPTS_PER_ITERATION = 256
 
 
-class Network(Protocol):
-    """The streams that it returns have not begun their handshake."""
+class Network:
+    """The streams that it returns have not begun their handshake. The simulation has a substitute."""
 
-    def load_identity(self, credentials: Credentials) -> tls.Identity: ...
-
-    def reload_credentials(self) -> None:
-        """Use the current certificate files for new streams."""
-
-    async def connect_stream(
-        self, address: str, credentials: Credentials, source_host: str | None, hint: str = ""
-    ) -> TlsStream:
-        """`hint` replaces the ClientHello's ALPN names. Raises OSError."""
-
-    def accept_streams(
-        self, address: str, credentials: Credentials, meter: ByteMeter | None
-    ) -> AsyncIterator[tuple[TlsStream, str]]:
-        """Listen at once, and yield each stream with its remote host. Raises InputError if that fails."""
-
-
-class TlsNetwork:
     def load_identity(self, credentials: Credentials) -> tls.Identity:
         return tls.load_identity(credentials.certificate_file)
 
     def reload_credentials(self) -> None:
+        """Use the current certificate files for new streams."""
         _get_context.cache_clear()
 
     async def connect_stream(
         self, address: str, credentials: Credentials, source_host: str | None, hint: str = ""
     ) -> TlsStream:
+        """`hint` replaces the ClientHello's ALPN names. Raises OSError."""
         context = (_get_context.__wrapped__ if hint else _get_context)(credentials, is_server=False)
         if hint:
             context.set_alpn_protocols([hint])
@@ -67,6 +52,7 @@ class TlsNetwork:
     def accept_streams(
         self, address: str, credentials: Credentials, meter: ByteMeter | None
     ) -> AsyncIterator[tuple[TlsStream, str]]:
+        """Listen at once, and yield each stream with its remote host. Raises InputError if that fails."""
         _get_context(credentials, is_server=True)
         try:
             listener = create_listener(address, _BACKLOG)
@@ -76,7 +62,7 @@ class TlsNetwork:
         return _accept_streams(listener, credentials, meter)
 
 
-TLS_NETWORK = TlsNetwork()
+TLS_NETWORK = Network()
 
 
 @functools.cache
@@ -116,4 +102,4 @@ async def _accept_streams(
                     context = _get_context(credentials, is_server=True)
                     yield TlsStream(accepted, context, meter, worker=worker), host
                 elif meter:
-                    meter.release_socket(accepted)
+                    SocketMeter(accepted, meter).close()

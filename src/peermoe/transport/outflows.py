@@ -2,21 +2,25 @@
 
 import asyncio
 import itertools
+import math
 from typing import Final
 
 import msgspec
 
 from peermoe.errors import RefusalError
-from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, NON_URGENT_PRIORITY, Kind
+from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, Greeting, Kind
 from peermoe.transport.limiter import Account
 from peermoe.transport.liveness import Lease
-from peermoe.transport.meter import TcpStatistics
-from peermoe.transport.pacer import Pacer, estimate_wire_bytes
+from peermoe.transport.meter import TcpStatistics, estimate_wire_bytes
 from peermoe.transport.stream import CHUNK_S, MAX_RECORD_BYTES, TlsStream
-from peermoe.transport.uplink import MAX_CHUNK_BYTES, Uplink, get_rank
+from peermoe.transport.uplink import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, Uplink, get_rank
 
 _MAX_WRITE_BUFFER_BYTES: Final = 128 << 20
 _PRIORITY_SHIFT: Final = 48
+# At this multiple of its declared downlink, a peer that is right has a queue after `_MAX_LIMITED_S`.
+_DECLARED_RATE_RATIO, _MAX_LIMITED_S = 1.05, 0.5
+# On a shorter path, a loss is repaired at once.
+_MIN_WAN_ROUND_TRIP_US: Final = 5000
 _arrival_order = itertools.count()
 
 
@@ -69,7 +73,7 @@ class BulkData:
 
 
 class Outflows:
-    def __init__(self, stream: TlsStream, lease: Lease, uplink: Uplink, pacer: Pacer | None) -> None:
+    def __init__(self, stream: TlsStream, lease: Lease, uplink: Uplink) -> None:
         self.flows: dict[int, BulkData] = {}
         self.sent_bytes = 0
         # The rank of the flow that is sent next.
@@ -77,10 +81,9 @@ class Outflows:
         self.is_discarding = False
         # Set on a coordinator's connections.
         self.account: Account | None = None
-        self._stream = stream
+        self.stream = stream
         self._lease = lease
         self._uplink = uplink
-        self._pacer = pacer
         self._loop = asyncio.get_running_loop()
         self._control: list[bytes | memoryview] = []
         self._available: dict[int, BulkData] = {}
@@ -89,29 +92,33 @@ class Outflows:
         self._chunk_bytes = MAX_RECORD_BYTES
         self._is_blocked = False
         self._peer_bytes_per_s: float | None = None
-        self._peer_busy_until = 0.0
+        self._peer_busy_until = self._declared_bytes_per_s = 0.0
+        self._limited_since = math.inf
         stream.on_drained = self._unblock_bulk
         stream.limit_unsent_bytes(self._chunk_bytes)
 
     def add_frame(
-        self, kind: Kind, body: bytes = b"", frame_id: int = 0, priority: int = CONTROL_PRIORITY
+        self, kind: int, body: bytes = b"", frame_id: int = 0, priority: int = CONTROL_PRIORITY
     ) -> None:
-        if not self._control:
-            self._uplink.add_control(self)
-        if self.account and kind > Kind.FRAGMENT:
-            if not self.account.queue_frame(kind, body, frame_id, priority):
-                self._loop.call_soon(self._lease.target.abort)
-            return
-        if self.account and kind == Kind.REJECTION:
-            self._control += self.account.take_frames()
-        self._control += (HEADER.pack(len(body), kind, priority, frame_id), body)
+        account, starts_write = self.account, not self._control
+        if account is None or account.admit_frame(kind, body, frame_id, priority, starts_write):
+            self._control += (HEADER.pack(len(body), kind, priority, frame_id), body)
+            if starts_write:
+                self._uplink.add_control(self)
+        elif account.is_overflowing:
+            self._loop.call_soon(self._lease.target.abort)
+
+    def add_prepaid_frame(self, kind: int, body: bytes = b"") -> None:
+        """The dialer pays for the greetings, and a probe for its answer."""
+        self._control += (HEADER.pack(len(body), kind, CONTROL_PRIORITY, 0), body)
+        self._uplink.add_control(self)
 
     def add_refusal(self, frame_id: int, error: RefusalError) -> None:
         self.add_frame(Kind.REFUSAL, msgspec.msgpack.encode((error.code, str(error))), frame_id)
 
     def add_flow(self, flow_id: int, flow: BulkData) -> None:
         self.remove_flow(flow_id)
-        if self._stream.is_closed:
+        if self.stream.is_closed:
             flow.handle_end()
             return
         flow.flow_id, flow.owner, self.flows[flow_id] = flow_id, self, flow
@@ -145,103 +152,101 @@ class Outflows:
         self._priority_limit = priority
         self.select_flow()
 
-    def set_peer_cap(self, bytes_per_s: float | None) -> None:
-        self._peer_bytes_per_s = bytes_per_s
-        if bytes_per_s:
-            self._chunk_bytes = int(min(max(CHUNK_S * bytes_per_s, MAX_RECORD_BYTES / 4), MAX_CHUNK_BYTES))
+    def set_peer_rates(self, greeting: Greeting) -> None:
+        self._peer_bytes_per_s = cap = greeting.downlink_bytes_per_s
+        self._declared_bytes_per_s = _DECLARED_RATE_RATIO * 125 * greeting.downlink_kbps
+        if cap:
+            self._chunk_bytes = int(min(max(CHUNK_S * cap, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES))
 
-    def adapt_chunk_size(self, path_bytes_per_s: float) -> None:
+    def start_burst(self, statistics: TcpStatistics) -> None:
+        """TCP's start overflows a slow receiver's queue, so its declared downlink limits the rate."""
+        self._limited_since = math.inf
+        if self._declared_bytes_per_s and statistics.min_round_trip_us > _MIN_WAN_ROUND_TRIP_US:
+            self.stream.limit_rate(self._declared_bytes_per_s)
+            self._limited_since = self._loop.time()
+
+    def adapt_to_path(self, statistics: TcpStatistics) -> None:
         """A control frame waits behind one chunk in the kernel and at most one in the stream."""
+        path_bytes_per_s = statistics.delivery_bytes_per_s
+        is_overdue = self._loop.time() - self._limited_since > _MAX_LIMITED_S
+        if is_overdue and statistics.queue_delay_s < CHUNK_S / 2 and self._next_flow:
+            # No queue has formed, so the declared rate is too low.
+            self._declared_bytes_per_s, self._limited_since = 0.0, math.inf
+            self.stream.limit_rate(None)
         record_count = (
             min(max(int(CHUNK_S * path_bytes_per_s), MAX_RECORD_BYTES), MAX_CHUNK_BYTES) // MAX_RECORD_BYTES
         )
         if not self._peer_bytes_per_s and record_count * MAX_RECORD_BYTES != self._chunk_bytes:
             self._chunk_bytes = record_count * MAX_RECORD_BYTES
-            self._stream.limit_unsent_bytes(self._chunk_bytes)
+            self.stream.limit_unsent_bytes(self._chunk_bytes)
 
     def count_bulk_bytes(self) -> int:
         return sum(flow.count_available_bytes() + HEADER.size for flow in self._available.values())
 
     def resume_writing(self) -> None:
+        """The limiter has tokens for what waits."""
+        assert self.account
+        self._control += self.account.take_frames(not self._control)
         self._uplink.add_control(self)
         self._unblock_bulk()
 
-    def count_urgent_bytes(self) -> int:
-        return sum(
-            flow.count_available_bytes()
-            for flow in self._available.values()
-            if flow.priority < NON_URGENT_PRIORITY
-        )
-
     def read_statistics(self) -> TcpStatistics | None:
         """The kernel's, with the bytes that this process still has to hand to it counted as unsent."""
-        statistics = self._stream.read_statistics()
+        statistics = self.stream.read_statistics()
         if statistics and self.account:
             self.account.charge_retransmissions(statistics.retransmitted_bytes)
-        if statistics and self._stream.unsent_bytes:
-            return statistics._replace(unsent_bytes=statistics.unsent_bytes + self._stream.unsent_bytes)
+        if statistics and self.stream.unsent:
+            return statistics._replace(unsent_bytes=statistics.unsent_bytes + len(self.stream.unsent))
         return statistics
 
     def write_frames(self, max_bulk_bytes: int) -> int:
         """Write the control frames and some bulk data with one call. Return the number of bytes."""
         parts, self._control = self._control, []
-        if account := self.account:
-            parts += account.take_frames()
-            if max_bulk_bytes:
-                max_bulk_bytes = account.limit_bulk_bytes(max_bulk_bytes, sum(map(len, parts)))
-                if not max_bulk_bytes:
-                    self._block_bulk()
         if max_bulk_bytes:
             self._append_chunks(parts, min(max_bulk_bytes, self._chunk_bytes))
         if not parts or self.is_discarding:
             return 0
-        data = b"".join(parts)
+        data, stream = b"".join(parts), self.stream
         self.sent_bytes += len(data)
-        if account:
-            account.charge_write(len(data))
-        if self._pacer:
-            self._pacer.submit_frame(len(data), CONTROL_PRIORITY, lambda: self._write_data(data))
-        else:
-            self._write_data(data)
-        if max_bulk_bytes and self._peer_bytes_per_s:
-            self._observe_peer_cap(estimate_wire_bytes(len(data)) / self._peer_bytes_per_s)
+        stream.write_data(data)
+        if len(stream.unsent) > _MAX_WRITE_BUFFER_BYTES:
+            self._loop.call_soon(self._lease.target.abort)
+        if stream.unsent:
+            self._block_bulk()
         return len(data)
 
     def close(self) -> None:
-        """Write the remaining control frames past any cap or delay, and end all flows."""
+        """Write the remaining control frames past any cap, and end all flows."""
         if self.account:
-            self._control += self.account.take_frames()
             self.read_statistics()
             self.account.close()
-        if not self.is_discarding and (data := b"".join(self._control)):
-            self._stream.write_data(data)
-            if self.account:
-                self.account.charge_write(len(data))
-        self._control, self.is_discarding = [], True
+        self.write_frames(0)
+        self.is_discarding = True
         for flow_id in list(self.flows):
             self.remove_flow(flow_id)
 
-    def _append_chunks(self, parts: list[bytes | memoryview], remaining_bytes: int) -> None:
+    def _append_chunks(self, parts: list[bytes | memoryview], max_bytes: int) -> None:
+        if self.account and not (max_bytes := self.account.limit_bulk_bytes(max_bytes)):
+            self._block_bulk()
+            return
         self._lease.record_activity()
-        while (flow := self._next_flow) and remaining_bytes > HEADER.size:
+        starts_write, byte_count = not parts, 0
+        while (flow := self._next_flow) and byte_count + HEADER.size < max_bytes:
             # Counting the header keeps a chunk within a whole number of TLS records.
-            length = min(flow.count_available_bytes(), remaining_bytes - HEADER.size)
+            length = min(flow.count_available_bytes(), max_bytes - byte_count - HEADER.size)
             chunk = flow.read_chunk(length)
             kind = Kind.LAST_DATA if flow.offset == flow.size else Kind.DATA
             parts += (HEADER.pack(length, kind, flow.priority, flow.flow_id), chunk)
-            remaining_bytes -= HEADER.size + length
+            byte_count += HEADER.size + length
             if kind == Kind.LAST_DATA:
                 self.remove_flow(flow.flow_id)
             elif not flow.count_available_bytes():
                 del self._available[flow.flow_id]
                 self.select_flow()
-
-    def _write_data(self, data: bytes) -> None:
-        self._stream.write_data(data)
-        if self._stream.unsent_bytes > _MAX_WRITE_BUFFER_BYTES:
-            self._lease.target.abort()
-        elif self._stream.unsent_bytes:
-            self._block_bulk()
+        if self.account:
+            self.account.charge_write(byte_count, starts_write)
+        if self._peer_bytes_per_s:
+            self._observe_peer_cap(estimate_wire_bytes(byte_count) / self._peer_bytes_per_s)
 
     def _observe_peer_cap(self, duration_s: float) -> None:
         now = self._loop.time()
@@ -255,6 +260,6 @@ class Outflows:
         self._uplink.remove_bulk(self)
 
     def _unblock_bulk(self) -> None:
-        if not self._stream.unsent_bytes:
+        if not self.stream.unsent:
             self._is_blocked = False
             self.select_flow()

@@ -10,7 +10,7 @@ import msgspec
 from peermoe.errors import RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.connection import Connection, PeerStalledError
-from peermoe.transport.liveness import TICK_S, FailureDetector
+from peermoe.transport.liveness import TICK_S, FailureDetector, Target
 from peermoe.transport.tls import CLINIC_ROLE
 
 # Connections stay open between rounds. Many NATs drop a mapping after 30 s without traffic.
@@ -29,8 +29,8 @@ class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_hash=Tr
 Dialer = Callable[[str, Callable[[], None]], Awaitable[Connection]]
 
 
-class _Dial:
-    """The failure detector treats the handshake as an open call, which cannot be probed."""
+class _Dial(Target):
+    """The failure detector treats the handshake as an open call. The dial has its own timeout."""
 
     task: asyncio.Task[Connection | Exception]
 
@@ -44,27 +44,9 @@ class _Dial:
     def handle_connect(self) -> None:
         self.is_partitioned, self.lease.silence_s = False, 0.0
 
-    def count_awaited(self) -> int:
-        return 1
-
-    def count_uploads(self) -> int:
-        return 0
-
-    def compute_probe_delay(self) -> float:
-        return 0.0
-
-    def send_probe(self) -> None:
-        pass
-
-    def read_statistics(self) -> None:
-        return None
-
     def handle_stall(self) -> None:
         self.stalled.set_result(None)
         self._on_stall(self.is_partitioned)
-
-    def abort(self) -> None:
-        """The dial has its own timeout."""
 
 
 class PeerPool:

@@ -3,22 +3,23 @@
 import asyncio
 from typing import Any
 
-from peermoe.transport.stream import MAX_RECORD_BYTES, TlsStream
+from peermoe.transport.stream import TlsStream
 
 
 class _StreamTransport(asyncio.Transport):
     def __init__(self, stream: TlsStream, protocol: asyncio.Protocol) -> None:
-        super().__init__(stream.get_transport_info())
+        connection = stream.socket
+        extra = {"socket": connection, "ssl_object": connection, "sslcontext": connection.context}
+        super().__init__(extra | {"peername": connection.getpeername()})
         self.closed = asyncio.Event()
         self._stream = stream
         self._protocol = protocol
-        self._buffer = memoryview(bytearray(MAX_RECORD_BYTES))
         self._is_closing = False
 
     def resume_reading(self) -> None:
         if not self._is_closing:
             self._stream.start_reading(
-                self._buffer, lambda data: self._protocol.data_received(bytes(data)), lambda _: self.abort()
+                lambda data: self._protocol.data_received(bytes(data)), lambda _: self.abort()
             )
 
     def pause_reading(self) -> None:
@@ -32,7 +33,7 @@ class _StreamTransport(asyncio.Transport):
 
     def close(self) -> None:
         self._is_closing, self._stream.on_drained = True, self.abort
-        if not self._stream.unsent_bytes:
+        if not self._stream.unsent:
             self.abort()
 
     def abort(self) -> None:

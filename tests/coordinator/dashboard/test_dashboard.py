@@ -16,6 +16,7 @@ from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.dashboard.routes import Dashboard
 from peermoe.protocol import reports
 from peermoe.protocol.control import Health
+from peermoe.runtime.tasks import Signal
 from tests.support.commands import send_request
 
 MARKUP = '"><img src=x id=injected>'
@@ -91,25 +92,28 @@ def large_fleet_url(tmp_path, clinics):
         )
 
     results = [create_result(number, 1199) for number in range(1, 65)]
-    source = SimpleNamespace(
-        list_results=lambda: results,
+    view = SimpleNamespace(
         list_health=lambda: dict.fromkeys(clinic.name for clinic in clinics),
-        list_absent_witnesses=list,
         count_lineage_users=dict,
         map_absences=dict,
         map_used_experts=dict,
+    )
+    ledger = SimpleNamespace(changed=Signal(), mirror=HistoryMirror(), has_followed=False)
+    service = SimpleNamespace(
+        results=results,
+        get_view=lambda: view,
+        ledger=ledger,
         poll_witnesses=lambda: None,
-        notify_standbys=lambda: None,
-        has_taken_over=lambda: False,
         is_committing=lambda: False,
+    )
+    monitor = SimpleNamespace(
+        list_absent_witnesses=list,
         build_status=lambda: status,
         build_fleet=build_fleet,
         build_clinic=lambda name, _: (create_clinic(name), []),
     )
     application = web.Application()
-    application.add_routes(
-        Dashboard(source, HistoryRecorder(source, tmp_path), HistoryMirror()).list_routes()
-    )
+    application.add_routes(Dashboard(service, monitor, HistoryRecorder(service, tmp_path)).list_routes())
     # Playwright occupies this thread's event loop.
     loop, server = asyncio.new_event_loop(), TestServer(application)
     (thread := threading.Thread(target=loop.run_forever)).start()

@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import signal
 from contextlib import contextmanager
 
 import pytest
@@ -56,12 +55,12 @@ def get_measured_count(overview):
 @contextmanager
 def freeze_nodes(network, names):
     for name in names:
-        network.processes[name].send_signal(signal.SIGSTOP)
+        network.pause_node(name)
     try:
         yield
     finally:
         for name in names:
-            network.processes[name].send_signal(signal.SIGCONT)
+            network.resume_node(name)
 
 
 def read_status(network, name=COORDINATOR):

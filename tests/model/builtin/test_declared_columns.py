@@ -11,11 +11,10 @@ from peermoe.data.proposal import declare_columns
 from peermoe.data.schema import bind_columns, join_records
 from peermoe.model import registry
 from peermoe.model.export import OfflineModel, write_model_file
-from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.protocol import SHARED
-from peermoe.text import TextFilter, Vocabulary
 from tests.model.builtin.test_measurements import create_network, run_rounds
+from tests.support.trainers import filter_trainer
 
 GLUCOSE, LOCAL_GLUCOSE = "glucose:number:mg/dL", "glucose:number:mmol/L"
 MARKER, LOCAL_MARKER = "marker:number:ng/L", "marker:number:ng/mL"
@@ -147,9 +146,7 @@ def test_numbered_categories_are_not_ordered():
 def test_custom_model_reads_numbers_in_the_networks_unit(local_columns, value, expected):
     spec = registry.create_spec("builtin", "12", columns=declare_columns(["text"], [GLUCOSE], {}))
     trainer, spec = mock.Mock(), spec.apply_local_units(local_columns)
-    FilteredTrainer(trainer, TextFilter(Vocabulary()), spec.get_columns()).set_notes(
-        create_notes(spec, [value]), [0]
-    )
+    filter_trainer(trainer, spec).set_notes(create_notes(spec, [value]), [0])
     trainer.set_notes.assert_called_once_with([f"cough\x1fglucose {expected}"], [0])
 
 
@@ -158,9 +155,7 @@ def test_no_type_lets_a_name_or_a_telephone_number_reach_a_model(column_type):
     spec = registry.create_spec("builtin", "12", columns=declare_columns(["text"], [f"x:{column_type}"], {}))
     trainer = mock.Mock()
     notes = create_notes(spec, ["R55 Zebulon Quarrington", "Quarrington2", "Quarrington 555-013-4477"])
-    FilteredTrainer(trainer, TextFilter(Vocabulary()), spec.get_columns(), reads_records=True).set_notes(
-        notes, [0] * 3
-    )
+    filter_trainer(trainer, spec, reads_records=True).set_notes(notes, [0] * 3)
     received = str(trainer.set_notes.call_args).lower()
     assert "quarrington" not in received
     assert "4477" not in received

@@ -7,10 +7,11 @@ import pytest
 
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
-from peermoe.model.builtin.features import extract_features, remove_negated_words
+from peermoe.model.builtin.features import extract_features
 from peermoe.model.builtin.spec import Options
 from peermoe.model.transformer import denials, share
 from peermoe.simulation.network import SimulatedNetwork
+from peermoe.text.parsed_text import remove_negated_words
 from tests.model.builtin.test_uncertain_scopes import FINDINGS
 
 pytest.importorskip("transformers")

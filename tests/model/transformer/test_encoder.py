@@ -43,6 +43,18 @@ def test_halves_compute_the_whole_model(tmp_path, model_type, layer_count):
     assert torch.allclose(compute_features(encoder, texts), torch.stack(expected), atol=1e-4)
 
 
+def test_prediction_is_near_the_float32_features_and_independent_of_its_batch(directory):
+    encoder, texts = (
+        Encoder(find_encoder_files(str(directory)), lambda _: 1),
+        ["cut", "burn of the left hand"],
+    )
+    notes, weights = encoder.tokenize_texts(texts), LayerWeights(encoder.parameters, {}, False)
+    with torch.no_grad():
+        batch, single = (encoder.compute_features(items, weights) for items in (notes, notes[:1]))
+    assert torch.allclose(batch, compute_features(encoder, texts), atol=2e-3)
+    assert torch.allclose(batch[:1], single, atol=1e-5)
+
+
 def test_words_after_the_first_window_change_the_features(directory):
     encoder = Encoder(find_encoder_files(str(directory)), lambda _: 1)
     first, second = compute_features(encoder, ["a " * 600 + ending for ending in ("seizure", "itch")])

@@ -15,8 +15,7 @@ from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.transformer import personal, share
 from peermoe.model.transformer.cohort import COHORT_EXPERT
-from peermoe.simulation import exact
-from peermoe.simulation.network import Settings, SimulatedNetwork
+from peermoe.simulation.network import SimulatedNetwork
 from tests.support.tiny_encoder import write_tiny_encoder
 
 TOPICS = {
@@ -54,9 +53,7 @@ def train_network(directory, notes=NOTES, round_count=7, labels=LABELS, columns=
         columns,
     )
     matcher = create_matcher(DEFAULT_STRATEGY, spec)
-    network = SimulatedNetwork(
-        registry.load_model(spec), registry.create_aggregator(spec), matcher, Settings(exact.ENCODING)
-    )
+    network = SimulatedNetwork(registry.load_model(spec), registry.create_aggregator(spec), matcher)
     for index in range(3):
         network.add_clinic(f"clinic-{index}", *zip(*notes[index:], *notes[:index], strict=True))
     for round_number in range(1, round_count + 1):
@@ -376,7 +373,36 @@ def test_personal_fit_reverses_the_head_of_a_cohort_with_the_opposite_practice()
     assert np.mean(parts.correct_logits(logits, features, routes).argmax(axis=0)[60:] == labels[60:]) > 0.9
 
 
+def count_selected_rows(trainer, shared):
+    selected = trainer._list_rows(9, shared, trainer.select_experts(9, shared))
+    return {expert: len(rows) for expert, rows in selected.items()}
+
+
 @pytest.mark.parametrize(("repeat_count", "expected_count"), [(1, 64), (24, 16), (400, 5)])
 def test_general_expert_trains_on_fewer_notes_if_they_are_long(network, repeat_count, expected_count):
     trainer = create_trainer(network, [("wheezing since this noon " * repeat_count, 0)] * 600)
-    assert trainer.select_experts(9, network.shared)[0] == expected_count
+    assert count_selected_rows(trainer, network.shared)[0] == expected_count
+
+
+def test_announced_example_counts_are_the_reported_ones(network):
+    trainer, shared = create_trainer(network, NOTES * 12), network.shared
+    announced = trainer.select_experts(9, shared)
+    updates = trainer.train_experts(9, shared, sorted(announced), network.export_experts().get)
+    assert {update.expert: update.example_count for update in updates} == announced
+
+
+def test_eviction_of_the_general_expert_during_a_prediction_changes_no_bit(network, monkeypatch):
+    trainer, texts, experts = create_trainer(network), [text for text, _ in NOTES], network.export_experts()
+    # Experts without a change of the layers share one batch, as factored ones do.
+    experts = {e: network.model.create_initial_weights(e) if e else experts[0] for e in experts}
+    composer, get_version = trainer._composer, trainer._composer.get_version
+    expected = predict_texts(trainer, texts, network.shared, experts)
+
+    def evict_version(general):
+        version = get_version(general)
+        for _ in range(2):
+            get_version(dict(general))
+        return version
+
+    monkeypatch.setattr(composer, "get_version", evict_version)
+    assert np.array_equal(predict_texts(trainer, texts, network.shared, experts), expected)

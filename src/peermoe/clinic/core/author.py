@@ -217,6 +217,8 @@ class AuthorCore:
         self._round_saves: set[int] = set()
         # Experts whose contribution to this round was submitted in an earlier session.
         self._resumed_experts: set[int] = set()
+        # Those that the previous process trained on the heads of the join. Empty from the first round on.
+        self._restored_experts: set[int] = set()
         # Refused with `catching_up`. Each repeat costs tokens, so only the first one has a timer.
         self._history_queue: list[Submission] = []
         self._history_delay_s = POLL_S
@@ -290,6 +292,10 @@ class AuthorCore:
                 self._answer_delay_s = max(POLL_S, event.max_answer_delay_s)
                 submitted = (item.pin.expert for item in self._list_round_submissions())
                 self._resumed_experts = self._round_saves.union(submitted)
+                for item in () if self._round_number else self.submissions:
+                    is_on_head = item.pin.base_version == event.min_versions.get(item.pin.expert)
+                    if is_on_head and not item.declaration.is_external:
+                        self._restored_experts.add(item.pin.expert)
                 for submission in self.submissions:
                     if submission.is_fsynced or submission.stage == Stage.REQUESTING_HOLDERS:
                         self._send_declaration(submission, is_urgent=True)
@@ -313,6 +319,9 @@ class AuthorCore:
         self.untrained_experts = {
             expert for expert, (base, _) in event.uploads.items() if self._saved_bases.get(expert) != base
         }
+        # If such a head has merged since, a second training in this round would have another identity.
+        self.untrained_experts -= self._restored_experts
+        self._restored_experts = set()
         for submission in self.submissions:
             base_version, priority = event.uploads.get(submission.pin.expert, (None, 0))
             if base_version == submission.pin.base_version:

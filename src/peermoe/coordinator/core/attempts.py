@@ -86,6 +86,24 @@ def plan_reduction(
     return build_reduction(terms, roots, fan_in, sum_size, batches)
 
 
+def start_sums(context: Context, nodes: Iterable[SumNode], started_count: int = 0) -> None:
+    """Have each node's first reducer start, except for the first `started_count`, and authorise all."""
+    for index, node in enumerate(nodes):
+        if index >= started_count:
+            context.outbox.send_message(node.reducers[0].name, StartSum(node))
+        _authorise_batches(context, node)
+
+
+def _authorise_batches(context: Context, node: SumNode) -> None:
+    """Unlike a plan, this message leaves only after the commit of the batch's seal."""
+    if node.batch:
+        message = AuthoriseBatch(compute_plan_hash(node))
+        for name in node.batch.keys:
+            context.outbox.send_message(name, message)
+    for child in node.children:
+        _authorise_batches(context, child)
+
+
 class RootTimes:
     """What earlier plans say about the time that a root needs."""
 
@@ -109,10 +127,12 @@ class Attempt:
         self._inputs: list[Term | BlobSource] = [*self.terms, *plan.list_sources()]
         self._inputs += [released.term for released in plan.released_terms]
         self._input_bytes = sum(item.size for item in self._inputs)
-        for child in plan.root.children:
-            context.outbox.send_message(child.reducers[0].name, StartSum(child))
-        self._authorise_batches(plan.root)
+        self._started_at = context.fleet.now
         self._add_roots(roots)
+
+    def needs_polling(self) -> bool:
+        """Until its first report or timeout, only a change of liveness concerns an attempt."""
+        return bool(self.results or self.failed_roots) or self._context.fleet.now - self._started_at > STALL_S
 
     def handle_result(self, root: str, result: MergeResult) -> None:
         self.results[root] = result
@@ -157,15 +177,6 @@ class Attempt:
     def list_input_digests(self) -> set[str]:
         return {item.digest for item in self._inputs}
 
-    def _authorise_batches(self, node: SumNode) -> None:
-        """Unlike a plan, this message leaves only after the commit of the batch's seal."""
-        if node.batch:
-            message = AuthoriseBatch(compute_plan_hash(node))
-            for name in node.batch.keys:
-                self._context.outbox.send_message(name, message)
-        for child in node.children:
-            self._authorise_batches(child)
-
     def _add_roots(self, roots: Sequence[str]) -> None:
         message = Merge(self.plan, self._context.step_key)
         for root in roots:
@@ -204,7 +215,9 @@ class AttemptRegistry:
         self._decided: list[Attempt] = []
         self._times = RootTimes()
 
-    def start_attempt(self, plan: MergePlan, roots: Sequence[str]) -> Attempt:
+    def start_attempt(self, plan: MergePlan, roots: Sequence[str], early_count: int = 0) -> Attempt:
+        """The roots have already requested the first `early_count` partial sums."""
+        start_sums(self._context, plan.root.children, early_count)
         attempt = Attempt(self._context, self._times, plan, roots)
         self._attempts[attempt.plan_hash] = attempt
         return attempt

@@ -2,7 +2,8 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
 from functools import cache
 
 from msgspec.structs import replace
@@ -30,6 +31,83 @@ from peermoe.transport.endpoint import Peer
 _MIN_SEPARATE_CLINIC_COUNT = 5
 # So do fewer contributions whose holders differ from another batch's in only one.
 _MAX_VARIANT_SIZE = 12
+# Each root downloads every early sum itself. Further groups wait for the merge, whose sums form a tree.
+_MAX_EARLY_GROUP_COUNT = 96
+# Each early seal weighs the whole lineage, so in a larger one several groups share it.
+_MAX_EARLY_SEAL_COUNT = 48
+_MIN_MERGED_PER_LATECOMER = 200
+
+
+@dataclass
+class _EarlySeals:
+    round_number: int
+    group_indices: set[int] = field(default_factory=set)
+    sealed_members: set[str] = field(default_factory=set)
+    # The first contribution of each batch.
+    first_ids: set[str] = field(default_factory=set)
+
+
+class EarlyBatches:
+    """The batches that the open round has sealed before their lineages. See journal/early-batches.md."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._seals: dict[int, _EarlySeals] = {}
+
+    def take_complete_groups(self, lineage: int, awaited: Set[str]) -> set[str]:
+        """Return the unsealed contributions of the groups that have just lost their last `awaited` author."""
+        state, groups = self._context.state, self._context.placement.list_group_members(lineage)
+        if len(groups) < 2 or not state.genesis.is_masked:
+            return set()
+        seals = self._get_seals(lineage)
+        taken = seals.group_indices
+        complete = [i for i, authors in enumerate(groups) if i not in taken and authors.isdisjoint(awaited)]
+        if _MAX_EARLY_SEAL_COUNT * len(complete) < len(groups) or len(taken) >= _MAX_EARLY_GROUP_COUNT:
+            return set()
+        taken.update(complete)
+        unsealed = self._list_unsealed(lineage)
+        remaining = set(unsealed.values())
+        for index in complete:
+            # The last authors need further clinics for their batch.
+            if len(remaining - groups[index]) >= _MIN_SEPARATE_CLINIC_COUNT:
+                remaining -= groups[index]
+                seals.sealed_members |= groups[index]
+        return {identity for identity, clinic in unsealed.items() if clinic not in remaining}
+
+    def list_latecomers(self, lineage: int) -> set[str]:
+        """Return the contributions that were not awaited and have missed their group's seal, if they are few.
+
+        They wait for its next one. In another group's batch, their transfers would delay the whole merge.
+        """
+        if not (members := self._get_seals(lineage).sealed_members):
+            return set()
+        late = {identity for identity, clinic in self._list_unsealed(lineage).items() if clinic in members}
+        pending_count = len(self._context.state.lineages[lineage].pending)
+        return late if _MIN_MERGED_PER_LATECOMER * len(late) <= pending_count else set()
+
+    def add_batches(self, lineage: int, nodes: Iterable[SumNode]) -> None:
+        self._get_seals(lineage).first_ids.update(node.terms[0].contribution_id for node in nodes)
+
+    def split_batches(self, lineage: int, nodes: list[SumNode]) -> tuple[list[SumNode], list[SumNode]]:
+        """Return the early ones of `nodes`, and the others."""
+        first_ids = self._get_seals(lineage).first_ids
+        early = [node for node in nodes if node.terms[0].contribution_id in first_ids]
+        return early, [node for node in nodes if node.terms[0].contribution_id not in first_ids]
+
+    def _get_seals(self, lineage: int) -> _EarlySeals:
+        round_number = self._context.state.round_number
+        if lineage not in self._seals or self._seals[lineage].round_number != round_number:
+            self._seals[lineage] = _EarlySeals(round_number)
+        return self._seals[lineage]
+
+    def _list_unsealed(self, lineage: int) -> dict[str, str]:
+        """Return the author of each unsealed contribution on the head's bases."""
+        generation = self._context.state.get_head(lineage).generation
+        return {
+            identity: item.record.clinic
+            for identity, item in self._context.state.lineages[lineage].pending.items()
+            if not item.batch and item.record.masking and item.masking.generation == generation
+        }
 
 
 def list_openable_contributions(
@@ -86,6 +164,10 @@ def plan_batches(
         item for item in map(chain.pending.__getitem__, masked) if not item.batch
     ):
         _seal_batch(context, group, masked)
+
+    def get_uplink_mbps(name: str) -> float:
+        return members[name].uplink_mbps
+
     nodes = []
     for batch in chain.batches.values():
         if batch.contribution_ids[0] not in masked:
@@ -98,7 +180,7 @@ def plan_batches(
         names = sorted({peer.name for holders in {term.holders for term in batch_terms} for peer in holders})
         generation = chain.pending[batch.contribution_ids[0]].masking.generation
         keys = {name: members[name].unmasking_key for name in names}
-        nodes.append(create_batch_node(batch_terms, batch.unit, generation, keys, roots))
+        nodes.append(create_batch_node(batch_terms, batch.unit, generation, keys, roots, get_uplink_mbps))
     return nodes
 
 

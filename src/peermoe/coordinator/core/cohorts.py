@@ -75,12 +75,9 @@ def apply_changes(context: Context, changes: Sequence[Split | Move]) -> None:
         _apply_change(context, change, is_limited=state.genesis.is_masked)
     for move in _list_revoked_moves(state):
         _apply_change(context, move)
-    for move in (
-        list_corrections(context, count_users(context))
-        if state.genesis.is_masked and state.assignments
-        else ()
-    ):
-        _apply_change(context, move)
+    if state.genesis.is_masked and state.assignments:
+        for move in list_corrections(context, count_users(context)):
+            _apply_change(context, move)
     populated = {lineage for assigned in state.assignments.values() for lineage in assigned.values()}
     for lineage, chain in list(state.lineages.items()):
         if lineage != chain.expert and lineage not in populated and not chain.pending:

@@ -49,6 +49,6 @@ def _iterate_needed_peers(context: Context) -> Iterator[tuple[str, set[str]]]:
             yield from ((name, set(group)) for name in group)
         for root in groups[0]:
             yield root, set(chain.from_iterable(groups))
-            if gateway := tree.choose_gateway(lineage, context.fleet.members[root].uplink_mbps):
-                yield root, {gateway.name}
-            yield gateway.name if gateway else root, relays
+            gateways = tree.choose_gateways(lineage, context.fleet.members[root].uplink_mbps)
+            yield root, {peer.name for peer in gateways} or relays
+            yield from ((peer.name, relays) for peer in gateways)

@@ -11,11 +11,13 @@ from peermoe.coordinator.core.keepers import KeyDirectory
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.placement import Placement
 from peermoe.coordinator.core.selections import Selections
+from peermoe.ledger.delta_history import History
 from peermoe.ledger.state import LedgerState
 
 
 class Context:
-    def __init__(self, state: LedgerState, now: float) -> None:
+    def __init__(self, state: LedgerState, now: float, history: History | None = None) -> None:
+        self.history = history or History()
         self.state = state
         self.codec = UpdateCodec(state.genesis.model, state.genesis.encoding)
         self.outbox = Outbox(state)

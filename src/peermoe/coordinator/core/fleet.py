@@ -146,13 +146,10 @@ class Fleet:
         """Whether a pending revocation will retire the unmerged contributions of `author`."""
         return author in self.revocations and not self.revocations[author].keeps_contributions
 
-    def can_store(self, name: str) -> bool:
-        return self._can_store((name,))
-
     def can_hold(self, *names: str) -> bool:
-        return self._can_store(names) and self.isolated_names.isdisjoint(names)
+        return self.isolated_names.isdisjoint(names) and self.can_store(*names)
 
-    def _can_store(self, names: Iterable[str]) -> bool:
+    def can_store(self, *names: str) -> bool:
         members, now = self.members, self.now
         for name in names:
             member = members.get(name)

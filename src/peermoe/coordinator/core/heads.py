@@ -4,7 +4,7 @@ import math
 import operator
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping
-from itertools import compress
+from itertools import compress, filterfalse
 
 import msgspec
 
@@ -24,15 +24,19 @@ _BROADCAST_PERIOD_S_PER_CLINIC = 0.001
 _REBUILDS_PER_BROADCAST = 10
 # A clinic that awaits further merges gets at most this many frames in a period.
 _EARLY_FRAMES_PER_BROADCAST = 2
+# While merges are running, a broadcast waits for this many periods, because it would delay their heads.
+_MERGING_PERIOD_COUNT = 3
+# Up to this many unsent heads all join a follower's frame, which may save it the broadcast's.
+_MAX_UNFILTERED_COUNT = 32
 _MAX_LISTED_HOLDERS = 3
 
 
 class HeadPublisher:
     """A clinic gets a frame as soon as the last merge that it awaits has committed, and its earlier merges
-    share frames. Other heads join those frames, or the next broadcast."""
+    share frames. Other heads follow in the next broadcast."""
 
     def __init__(self, outbox: Outbox, fleet: Fleet, holdings: Holdings, codec: UpdateCodec) -> None:
-        self.tree = RelayTree(outbox, fleet, codec.typical_size)
+        self.tree = RelayTree(outbox, fleet, codec)
         self._implied_step_size = codec.implied_step_size
         self._outbox = outbox
         self._state = outbox.state
@@ -44,7 +48,12 @@ class HeadPublisher:
         self._log_experts: list[int] = []
         self._log_lineages: list[int] = []
         self._sent_counts: dict[str, int] = {}
+        # lineage -> its indices in the log
+        self._log_indices: dict[int, list[int]] = defaultdict(list)
+        # By clinic, the followed heads that it has been sent beyond its count.
+        self._sent_followed: dict[str, set[Head]] = defaultdict(set)
         self._broadcast_at = math.inf
+        self._was_merging = False
         self._rebuilt_at = -math.inf
         # Clinics that are to get a frame at the next flush, and those that may await further merges first.
         self._urgent_clinics: set[str] = set()
@@ -92,7 +101,7 @@ class HeadPublisher:
                 self._get_step_size(head),
                 tuple(step for step in earlier_steps if step.digest == head.digest)[-1:],
                 fast_holder_count=sum(2 * rate > rates[0] for rate in rates),
-                gateway=self.tree.choose_gateway(lineage, rates[0]) if rates else None,
+                gateways=self.tree.choose_gateways(lineage, rates[0]) if rates else (),
                 package_digest=head.package_digest,
                 package_size=head.package_size,
                 # A rollback numbers the root lineage first.
@@ -134,9 +143,9 @@ class HeadPublisher:
             self._due_followers.update(self._filter_members(followers, head))
         else:
             self._urgent_clinics.update(self._filter_members(clinics, head))
-        if head.gateway:
-            # It then downloads the step while the requests of the followers are on their way to it.
-            self._urgent_clinics.update(self._filter_members([head.gateway.name], head))
+        # These then download the step while the requests of the followers are on their way to them.
+        self._urgent_clinics.update(self._filter_members((peer.name for peer in head.gateways), head))
+        self._log_indices[lineage].append(len(self._log))
         self._log.append(_add_holders(head, self._fleet.list_peers(working_roots)))
         self._log_experts.append(expert)
         self._log_lineages.append(lineage)
@@ -154,9 +163,27 @@ class HeadPublisher:
         self._sent_counts[clinic] = len(self._log)
         lineages = self._state.iterate_lineages(clinic, self._log_experts[sent_count:])
         is_own = map(operator.eq, lineages, self._log_lineages[sent_count:])
-        self._send_heads(clinic, list(compress(self._log[sent_count:], is_own)))
+        is_sent = self._sent_followed.pop(clinic, set()).__contains__
+        self._send_heads(clinic, list(filterfalse(is_sent, compress(self._log[sent_count:], is_own))))
 
-    def flush_heads(self, filter_merged: Callable[[set[str]], set[str]] = set) -> None:
+    def _send_followed(self, member: Member) -> None:
+        sent_count = self._sent_counts.get(member.name, 0)
+        if len(self._log) - sent_count <= _MAX_UNFILTERED_COUNT or not member.is_connected:
+            self.send_pending(member.name)
+            return
+        sent = self._sent_followed[member.name]
+        heads = [
+            self._log[index]
+            for lineage in self._state.iterate_lineages(member.name, (SHARED, *member.followed))
+            for index in self._log_indices.get(lineage, ())
+            if index >= sent_count and self._log[index] not in sent
+        ]
+        sent.update(heads)
+        self._send_heads(member.name, heads)
+
+    def flush_heads(
+        self, filter_merged: Callable[[set[str]], set[str]] = set, is_merging: bool = False
+    ) -> None:
         """Call this once before each output. `filter_merged` returns the clinics that await no merge."""
         now = self._fleet.now
         self._described.clear()
@@ -172,27 +199,30 @@ class HeadPublisher:
             due, self._early_frame_at = set(self._due_followers), math.inf
         else:
             due = filter_merged(self._due_followers) if self._due_followers else set()
-        is_broadcast = now >= self._broadcast_at
-        for clinic in self._fleet.members if is_broadcast else [*sorted(self._urgent_clinics), *sorted(due)]:
+        delay_s = (_MERGING_PERIOD_COUNT - 1) * self._get_broadcast_period_s()
+        is_broadcast = now >= self._broadcast_at + (delay_s if is_merging or self._was_merging else 0)
+        if self._was_merging and not is_merging and self._log:
+            # The last merge's followers go first, and the next flush broadcasts.
+            self._broadcast_at = now
+        self._was_merging = is_merging
+        for clinic in self._fleet.members if is_broadcast else sorted(self._urgent_clinics):
             self.send_pending(clinic)
+        for clinic in sorted(due):
+            self._send_followed(self._fleet.members[clinic])
         self._due_followers -= due
         self._urgent_clinics.clear()
         if is_broadcast:
             self._log, self._log_experts, self._log_lineages, self._sent_counts = [], [], [], {}
             self._broadcast_at = self._early_frame_at = math.inf
-            self._due_followers.clear()
+            for container in (self._due_followers, self._log_indices, self._sent_followed):
+                container.clear()
             for lineage in self._histories.keys() - self._state.lineages.keys():
                 del self._histories[lineage]
         self._described.clear()
 
     def _filter_members(self, clinics: Iterable[str], head: Head) -> list[str]:
-        assignments, expert, lineage, root = (
-            self._state.assignments,
-            head.expert,
-            head.lineage,
-            dict[int, int](),
-        )
-        return [clinic for clinic in clinics if assignments.get(clinic, root).get(expert, expert) == lineage]
+        assignments, expert, root = self._state.assignments, head.expert, dict[int, int]()
+        return [name for name in clinics if assignments.get(name, root).get(expert, expert) == head.lineage]
 
     def _get_broadcast_period_s(self) -> float:
         return _BROADCAST_PERIOD_S_PER_CLINIC * len(self._fleet.members)

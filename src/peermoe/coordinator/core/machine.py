@@ -24,6 +24,7 @@ from peermoe.coordinator.core.surplus import SurplusCollector
 from peermoe.coordinator.core.views import CoreView
 from peermoe.durations import MAX_PEER_REDIAL_S, OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.delta_history import History
 from peermoe.ledger.losses import Evidence, find_loss
 from peermoe.ledger.records import (
     ClinicExcluded,
@@ -34,6 +35,7 @@ from peermoe.ledger.records import (
 )
 from peermoe.ledger.state import LedgerState
 from peermoe.matching.protocol import Matcher
+from peermoe.migrations.unowned_state import is_foreign_state
 from peermoe.model import protocol
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import describe_spec_mismatch
@@ -58,11 +60,14 @@ class CoordinatorMachine:
         now: float,
         wall_clock_offset: float = 0.0,
         has_taken_over: bool = False,
+        history: History | None = None,
     ) -> None:
         """`now` is a monotonic time; adding `wall_clock_offset` to it gives Unix time."""
-        self._context = Context(state, now)
+        self._context = Context(state, now, history)
         self._state = state
         self._genesis = state.genesis
+        # That of the last Hello. A comparison by field would be a sixth of a reconnection's CPU time.
+        self._accepted_spec = state.genesis.model
         self._fleet = self._context.fleet
         self._minimum_clinic_count = config.minimum_clinics
         self._scheduler = Scheduler(self._context, config, matcher, wall_clock_offset, has_taken_over)
@@ -70,10 +75,7 @@ class CoordinatorMachine:
         self._surplus = SurplusCollector(self._context, self._repairer)
         self._effects: list[events.Effect] = []
         self._saves = SaveTracker(
-            self._context,
-            self._effects.append,
-            self._handle_decided_contribution,
-            self._scheduler.merges.is_folding,
+            self._context, self._handle_decided_contribution, self._scheduler.merges.is_folding
         )
         self._repaired_at = now
         self._has_lost_holder = False
@@ -98,8 +100,6 @@ class CoordinatorMachine:
                 self._handle_messages(clinic, messages)
             case events.Flush():
                 self._flush_output()
-            case events.Tick():
-                pass
             case events.Attributed(request, actor, reason):
                 self._context.outbox.attribution = actor, self._scheduler.get_wall_time(), reason
                 try:
@@ -110,14 +110,12 @@ class CoordinatorMachine:
                 self._handle_revocation(event)
             case events.ClockStepped(offset):
                 self._scheduler.wall_clock_offset = offset
-            case events.SessionOpened(clinic, key, hello, has_foreign_state):
-                self._connect_clinic(clinic, key, hello, has_foreign_state)
+            case events.SessionOpened(clinic, key, hello):
+                self._connect_clinic(clinic, key, hello)
             case events.SessionClosed(clinic):
                 self._disconnect_clinic(clinic)
             case events.LivenessChanged(clinic, is_live):
                 self._set_liveness(clinic, is_live)
-            case events.HistoryRead():
-                self._saves.handle_history(event)
             case events.SavedCountsRead(counts):
                 self._context.selections.saved_counts = counts
             case events.CohortsDecided(changes):
@@ -144,7 +142,7 @@ class CoordinatorMachine:
                 )
             case events.ProblemFound(code):
                 self._fleet.problem_counts[code] += 1
-            case _:
+            case events.OperatorEvent():
                 first_sequence = self._state.sequence + 1
                 if self._handle_operator_event(event):
                     self._effects.append(events.Recorded(self._context.outbox.list_records(first_sequence)))
@@ -159,40 +157,41 @@ class CoordinatorMachine:
         self._fleet.now = now
 
     def _flush_output(self) -> None:
+        self._saves.save_contributions()
         self._commit_shared_weights()
         if self._has_lost_holder and self._scheduler.round:
             for author, expert in self._scheduler.round.reassign_holders():
                 self._saves.replace_holders(author, expert)
         self._has_lost_holder = False
         self._scheduler.advance_round()
-        is_merging = bool(self._scheduler.merges.list_merging_lineages())
+        merging_lineages, phase = self._scheduler.merges.list_merging_lineages(), self._scheduler.get_phase()
         # No round waits for the release of pins, so it is deferred until the merges are served.
-        if not is_merging and self._scheduler.get_phase() != "serving":
+        if not merging_lineages and phase != "serving":
             self._context.holdings.release_changed_pins()
         if self._fleet.now - self._repaired_at >= POLL_S:
             self._repaired_at = self._fleet.now
             self._fleet.update_isolation()
             self._fleet.domains.record_availability()
-            merging_lineages = self._scheduler.merges.list_merging_lineages()
             self._repairer.repair_holdings(merging_lineages)
             rollbacks.replace_lost_heads(self._context, self._repairer, merging_lineages)
-            renumber_heads(self._context, self._repairer, may_commit=self._scheduler.round is None)
+            # An empty version would hide who has contributed to a round that is still to be resumed.
+            renumber_heads(self._context, self._repairer, may_commit=not self._state.is_round_open)
             update_retention(self._context)
             self._surplus.release_surplus(self._scheduler.attempts.list_experts())
             self._complete_departures()
         current = self._scheduler.round
-        self._context.heads.flush_heads(current.filter_merged if current else set)
+        self._context.heads.flush_heads(
+            current.filter_merged if current else set, phase in ("saving", "merging")
+        )
         output, has_further_work = self._context.outbox.take_output(), bool(current and current.has_due_seals)
         self._effects.append(events.Commit(output, self._closed_round, has_further_work))
         self._closed_round = None
         if self._scheduler.match_reports is not None and not self._is_deciding_cohorts:
             self._is_deciding_cohorts = True
-            is_training = self._state.round is not None and self._state.round.training
-            cohorts, reports = (
-                describe_cohorts(self._state),
-                self._scheduler.match_reports if is_training else None,
+            reports = self._scheduler.match_reports if current and current.record.training else None
+            self._effects.append(
+                events.DecideCohorts(self._state.round_number, describe_cohorts(self._state), reports)
             )
-            self._effects.append(events.DecideCohorts(self._state.round_number, cohorts, reports))
 
     def _handle_operator_event(self, event: events.OperatorEvent) -> bool:
         """Return False if it has to be repeated later."""
@@ -220,18 +219,16 @@ class CoordinatorMachine:
                 releases.delete_release(context, name)
             case events.PromotionRequested(name, clinics, is_forced):
                 promotions.promote_release(context, name, clinics, self.view.find_lost_releases(), is_forced)
-            case events.RollbackRequested(target, delay_s, histories, confirmed):
-                repairer = self._repairer
-                result: object
-                if isinstance(target, int):
-                    result = rollbacks.roll_back_model(context, repairer, target, histories, confirmed)
-                else:
-                    result = rollbacks.roll_back_to_release(
-                        context, repairer, target, histories, confirmed, event.conversions
+            case events.RollbackRequested(target, delay_s, confirmed, conversions):
+                result = (
+                    rollbacks.roll_back_model(context, self._repairer, target, confirmed)
+                    if isinstance(target, int)
+                    else rollbacks.roll_back_to_release(
+                        context, self._repairer, target, confirmed, conversions
                     )
-                if isinstance(result, events.ConfirmHolders | events.RequestConversions):
-                    self._effects.append(result)
+                )
                 if not isinstance(result, list):
+                    self._effects += [result] if result else []
                     # Further rounds could move the target out of the retention window, or never leave a gap.
                     self._scheduler.delay_rounds(delay_s)
                     return False
@@ -242,18 +239,22 @@ class CoordinatorMachine:
                 return self._state.genesis is not self._genesis
         return True
 
-    def _connect_clinic(self, name: str, key: str, hello: control.Hello, has_foreign_state: bool) -> None:
+    def _connect_clinic(self, name: str, key: str, hello: control.Hello) -> None:
         if key in self._state.revoked_keys:
             # A clinic takes the code `revoked` as final. The endpoint sends it once the record is committed.
             raise RefusalError("catching_up", f"the key of {name} is being revoked")
         self._state.check_key("clinic", name, key)
-        if mismatch := describe_spec_mismatch(self._state.genesis.model, hello.model):
-            raise RefusalError(
-                "model_mismatch", f"the model of {name} differs from the network's: {mismatch}"
-            )
+        if hello.model != self._accepted_spec:
+            if mismatch := describe_spec_mismatch(self._state.genesis.model, hello.model):
+                message = f"the model of {name} differs from the network's: {mismatch}"
+                raise RefusalError("model_mismatch", message)
+            self._accepted_spec = hello.model
         self._check_experts(held.pin.expert for held in hello.held)
+        context, stored = self._context, hello.legacy_versions
+        has_foreign_state = stored is not None and is_foreign_state(
+            self._state, context.history.list_records, name, stored
+        )
         self._disconnect_clinic(name)
-        context = self._context
         self._record_loss(name, hello)
         context.outbox.discard_messages(name)
         context.holdings.forget_clinic(name)
@@ -294,8 +295,7 @@ class CoordinatorMachine:
         )
         context.outbox.send_message(name, welcome)
         self._set_liveness(name, True, is_new_process=is_new_process)
-        for held in hello.held:
-            self._handle_held(name, held)
+        self._handle_messages(name, hello.held)
         context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
         self._scheduler.send_round_state(member)
 
@@ -348,9 +348,7 @@ class CoordinatorMachine:
             self._scheduler.record_return(name, min(absence_s, OPERATION_TIMEOUT_S))
             if self._scheduler.round:
                 self._scheduler.round.handle_return(name, absence_s, is_new_process)
-            holdings = self._context.holdings
-            for pin in list(holdings.pins_by_clinic[name]):
-                self._saves.try_save(holdings.get_reports(pin))
+            self._saves.handle_return(name)
         else:
             self._fleet.absent_names.add(name)
             self._has_lost_holder |= member.peer is not None
@@ -364,7 +362,9 @@ class CoordinatorMachine:
         # Nine in ten messages are of these two types, and each class pattern takes about 0.2 us to fail.
         for message in messages if member.is_connected else ():
             if type(message) is control.Held:
-                self._handle_held(name, message)
+                if message.pin.expert not in self._state.versions:
+                    self._check_experts([message.pin.expert])
+                self._saves.handle_held(name, message)
             elif type(message) is control.Declare:
                 self._handle_declare(member, message)
             else:
@@ -506,11 +506,6 @@ class CoordinatorMachine:
         for expert in experts:
             if expert not in versions or (expert < 0 and not allows_shared):
                 raise RefusalError("unknown_expert", f"expert {expert} does not exist")
-
-    def _handle_held(self, name: str, held: control.Held) -> None:
-        if held.pin.expert not in self._state.versions:
-            self._check_experts([held.pin.expert])
-        self._saves.handle_held(name, held)
 
     def _handle_intent(self, member: Member, intent: control.Intent) -> None:
         self._check_experts(

@@ -1,15 +1,23 @@
 """Seals merge plans, and commits the result on which two roots agree."""
 
+from array import array
 from collections import Counter
-from collections.abc import Callable, Collection, Container
+from collections.abc import Callable, Collection, Container, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from itertools import islice
 
-import numpy as np
+from msgspec.structs import replace
 
-from peermoe.blobs.merge_rule import NormHistory, advance_history, compute_coefficients, compute_present_share
+from peermoe.blobs.merge_rule import (
+    MergeInput,
+    NormHistory,
+    advance_history,
+    compute_coefficients,
+    compute_present_share,
+)
 from peermoe.blobs.plan import ROOT_COUNT, BlobSource, MergePlan, Term
+from peermoe.blobs.step_feed import compute_topic
 from peermoe.blobs.store import Pin
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.attempts import (
@@ -19,8 +27,9 @@ from peermoe.coordinator.core.attempts import (
     find_source,
     list_held_contributions,
     plan_reduction,
+    start_sums,
 )
-from peermoe.coordinator.core.batches import list_openable_contributions, plan_batches
+from peermoe.coordinator.core.batches import EarlyBatches, list_openable_contributions, plan_batches
 from peermoe.coordinator.core.carried import Remainders, find_remainders
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.key_shares import needs_outbound_author, request_share
@@ -32,23 +41,31 @@ from peermoe.ledger.state import Version
 from peermoe.masking.shares import can_unmask
 from peermoe.model.aggregation import MIN_TERM_COUNT
 from peermoe.model.ranks import choose_fold_interval
-from peermoe.protocol.control import Merged, MergeFailed, MergeResult, Replicate
+from peermoe.protocol.control import Merged, MergeFailed, MergeResult, Replicate, StartSum
 
 _MAX_PLANS = 4
 _MAX_PARENT_SOURCES = 3
 
 
+@dataclass
+class _Request:
+    """What all plans of one merge have in common."""
+
+    lineage: int
+    saved_share: float
+    # Contributions that came too late, or that an earlier plan could not read.
+    excluded: set[str]
+    plan_count: int = 1
+
+
 @dataclass(eq=False)
 class _Merge:
+    request: _Request
     plan: MergePlan
     attempt: Attempt
     clipped: dict[str, float]
     norm_history: NormHistory
     remainders: Remainders
-    saved_share: float
-    # Contributions that an earlier plan of this merge could not read.
-    excluded: set[str]
-    plan_count: int
     unavailable_counts: Counter[str] = field(default_factory=Counter)
 
     @cached_property
@@ -89,6 +106,8 @@ class MergeTracker:
         self._merges: dict[int, _Merge] = {}
         # lineage -> until when its authors may replace lost holders, or it waits for space; and what follows
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
+        self._early = EarlyBatches(context)
+        self._checked_absences: set[str] = set()
 
     def list_awaited_clinics(self) -> set[str]:
         authors = {pin.clinic for lineage in self._retries for pin in self._list_author_only_pins(lineage)}
@@ -114,24 +133,49 @@ class MergeTracker:
         masked = list_openable_contributions(self._context, lineage, excluded, is_usable)
         return list_held_contributions(self._context, items) + masked
 
-    def start_merge(
-        self,
-        lineage: int,
-        saved_share: float = 1.0,
-        excluded: frozenset[str] = frozenset(),
-        plan_count: int = 1,
+    def seal_complete_groups(
+        self, lineage: int, awaited: Set[str], list_absent_counts: Callable[[], Mapping[str, int]]
     ) -> None:
-        """`saved_share` is the share of the expected examples that is saved. It scales every coefficient."""
-        self._send_plan(lineage, saved_share, excluded, plan_count, True)
+        """Seal and open the groups without an `awaited` author, so that the merge has only the others left.
 
-    def _await_author_copies(self, lineage: int, send_plan: Callable[[], None]) -> bool:
+        `list_absent_counts` returns the example counts of all that are expected and have not saved. With
+        them, a coefficient is the one that the merge would choose.
+        """
+        context, pending = self._context, self._state.lineages[lineage].pending
+        if not (identities := self._early.take_complete_groups(lineage, awaited)):
+            return
+        held = list_openable_contributions(
+            context, lineage, pending.keys() - identities, context.fleet.is_reachable
+        )
+        merge_count = self._state.get_head(lineage).merge_count
+        held_ids = {item.pending.record.contribution_id for item in held}
+        others = [item.build_merge_input(merge_count) for key, item in pending.items() if key not in held_ids]
+        others += [MergeInput(clinic, count, 0.0, 0) for clinic, count in list_absent_counts().items()]
+        terms, roots = self._weigh_contributions(lineage, held, 1.0, others)[0], self._choose_roots(lineage)
+        nodes = plan_batches(context, lineage, terms, roots)
+        self._early.add_batches(lineage, nodes)
+        start_sums(context, nodes)
+        for message in (StartSum(node, compute_topic(context.step_key, lineage)) for node in nodes):
+            for root in roots:
+                context.outbox.send_message(root, message)
+
+    def _choose_roots(self, lineage: int) -> list[str]:
+        holders = self._context.placement.list_first_holders(lineage)
+        return self._context.placement.complete_roots(holders, self._registry.list_full_roots())
+
+    def start_merge(self, lineage: int, saved_share: float = 1.0) -> None:
+        """`saved_share` is the share of the expected examples that is saved. It scales every coefficient."""
+        self._send_plan(_Request(lineage, saved_share, self._early.list_latecomers(lineage)))
+
+    def _await_author_copies(self, request: _Request) -> bool:
         """Return False if no author is asked for a copy."""
         context, upload_times_s = self._context, []
-        for pin in filter(self._request_author_copy, self._list_author_only_pins(lineage)):
+        for pin in filter(self._request_author_copy, self._list_author_only_pins(request.lineage)):
             megabits = context.holdings.get_reports(pin).size / BYTES_PER_MEGABIT
             upload_times_s.append(megabits / context.fleet.members[pin.clinic].uplink_mbps)
         if upload_times_s:
-            self._retries[lineage] = context.fleet.now + STALL_S + max(upload_times_s), send_plan
+            deadline = context.fleet.now + STALL_S + max(upload_times_s)
+            self._retries[request.lineage] = deadline, partial(self._send_plan, request, False)
         return bool(upload_times_s)
 
     def _list_author_only_pins(self, lineage: int) -> list[Pin]:
@@ -157,27 +201,14 @@ class MergeTracker:
             context.outbox.send_message(pin.clinic, Replicate([pin], candidates, 2))
         return bool(candidates)
 
-    def _send_plan(
-        self,
-        lineage: int,
-        saved_share: float,
-        excluded: frozenset[str],
-        plan_count: int,
-        awaits_authors: bool,
-    ) -> None:
-        context, chain, head = self._context, self._state.lineages[lineage], self._state.get_head(lineage)
+    def _send_plan(self, request: _Request, awaits_authors: bool = True) -> None:
+        context, lineage, excluded = self._context, request.lineage, request.excluded
+        chain, head = self._state.lineages[lineage], self._state.get_head(lineage)
         mergeable = self._list_mergeable_contributions(lineage, excluded, context.fleet.is_reachable)
-        send_plan = partial(self._send_plan, lineage, saved_share, excluded, plan_count, False)
-        if (
-            awaits_authors
-            and len(mergeable) < len(chain.pending)
-            and self._await_author_copies(lineage, send_plan)
-        ):
+        if awaits_authors and len(mergeable) < len(chain.pending) and self._await_author_copies(request):
             return
         parent = self._find_parent(chain.expert, head)
-        roots = context.placement.complete_roots(
-            context.placement.list_first_holders(lineage), self._registry.list_full_roots()
-        )
+        roots = self._choose_roots(lineage)
         if parent is None and (isolated := self._list_isolated_roots(chain.expert, head)):
             roots, peers = isolated, tuple(context.fleet.list_peers(isolated))
             parent = BlobSource(head.blob_digest, self._get_package_size(head), peers)
@@ -191,43 +222,44 @@ class MergeTracker:
         elif len(roots) < 2:
             busy_experts = self._registry.list_experts()
             if context.fleet.capacities and (context.holdings.free_space(busy_experts) or busy_experts):
-                retry = partial(self.start_merge, lineage, saved_share, excluded, plan_count)
-                self._retries[lineage] = context.fleet.now, retry
+                self._retries[lineage] = context.fleet.now, partial(self._send_plan, request)
                 return
             failure = "fewer than two peers can hold the result"
         else:
-            terms, clipped, norm_history = self._weigh_contributions(lineage, mergeable, saved_share)
-            batches = plan_batches(context, lineage, terms, roots)
-            terms = [term for term in terms if not term.known_seeds]
-            if not (terms or batches):
-                self._on_outcome(MergeOutcome(lineage, failure=self._describe_unmergeable(lineage)))
+            if self._start_plan(request, mergeable, parent, roots):
                 return
-            remainders = find_remainders(context, chain.expert, head)
-            root = plan_reduction(context, terms, roots, batches)
-            folds = self._is_fold_due(chain.expert, head, mergeable) and not blocks_fold(
-                chain.pending, head.generation
-            )
-            plan = MergePlan(
-                chain.expert, parent, remainders.sources, root, lineage, head.number, folds=folds
-            )
-            self._merges[lineage] = _Merge(
-                plan,
-                self._registry.start_attempt(plan, roots),
-                clipped,
-                norm_history,
-                remainders,
-                saved_share,
-                set(excluded),
-                plan_count,
-            )
-            return
+            failure = self._describe_unmergeable(lineage)
         self._on_outcome(MergeOutcome(lineage, failure=failure))
 
-    def _is_fold_due(self, expert: int, head: Version, mergeable: list[HeldContribution]) -> bool:
+    def _start_plan(
+        self, request: _Request, mergeable: list[HeldContribution], parent: BlobSource, roots: list[str]
+    ) -> bool:
+        """Return False if `mergeable` forms no batch."""
+        context, lineage = self._context, request.lineage
+        chain, head = self._state.lineages[lineage], self._state.get_head(lineage)
+        share = request.saved_share * self._compute_mergeable_share(lineage, mergeable)
+        terms, clipped, norm_history = self._weigh_contributions(lineage, mergeable, share)
+        early, batches = self._early.split_batches(lineage, plan_batches(context, lineage, terms, roots))
+        root = plan_reduction(context, [term for term in terms if not term.known_seeds], roots, batches)
+        root = replace(root, children=(*early, *root.children))
+        if not (root.terms or root.children):
+            return False
+        remainders, folds = (
+            find_remainders(context, chain.expert, head),
+            self._is_fold_due(lineage, mergeable),
+        )
+        plan = MergePlan(chain.expert, parent, remainders.sources, root, lineage, head.number, folds=folds)
+        attempt = self._registry.start_attempt(plan, roots, len(early))
+        self._merges[lineage] = _Merge(request, plan, attempt, clipped, norm_history, remainders)
+        return True
+
+    def _is_fold_due(self, lineage: int, mergeable: list[HeldContribution]) -> bool:
         """Staggered by expert. A merge of only API deltas must not round the trainers' coordinates again."""
         interval = choose_fold_interval(self._state.genesis.model) * self._context.codec.has_coordinates
         is_trained = not all(held.pending.record.is_external for held in mergeable)
-        return bool(interval) and is_trained and (head.merge_count + 1 + expert) % interval == 0
+        chain, head = self._state.lineages[lineage], self._state.get_head(lineage)
+        is_due = bool(interval) and is_trained and (head.merge_count + 1 + chain.expert) % interval == 0
+        return is_due and not blocks_fold(chain.pending, head.generation)
 
     def _describe_unmergeable(self, lineage: int) -> str:
         pending = self._state.lineages[lineage].pending.values()
@@ -284,12 +316,20 @@ class MergeTracker:
                 self._replan_merge(merge, f"{unavailable} is unreachable")
 
     def advance_merges(self) -> None:
+        fleet = self._context.fleet
+        has_changed = fleet.absent_names != self._checked_absences
+        self._checked_absences = set(fleet.absent_names)
         for lineage, (deadline, send_plan) in list(self._retries.items()):
-            if self._context.fleet.now >= deadline or not self._list_author_only_pins(lineage):
+            if fleet.now >= deadline or not (pins := self._list_author_only_pins(lineage)):
                 del self._retries[lineage]
                 send_plan()
+            elif has_changed:
+                # The recipient of a copy, or a further holder, may be the one that has failed.
+                for pin in pins:
+                    self._request_author_copy(pin)
         for merge in list(self._merges.values()):
-            self._advance_merge(merge)
+            if has_changed or merge.attempt.needs_polling():
+                self._advance_merge(merge)
 
     def abandon_merges(self, reason: str) -> None:
         for merge in self._merges.values():
@@ -302,30 +342,33 @@ class MergeTracker:
         merge = self._merges.get(attempt.plan.lineage)
         return merge if merge and merge.attempt is attempt else None
 
+    def _compute_mergeable_share(self, lineage: int, mergeable: list[HeldContribution]) -> float:
+        """Saved contributions without a reachable holder enter a later merge, and keep their weight."""
+        if len(pending := self._state.lineages[lineage].pending) == len(mergeable):
+            return 1.0
+        merged = {held.pending.record.contribution_id: held.pending.record for held in mergeable}
+        is_lost = self._context.holdings.is_contribution_lost
+        unmerged = [item.record for key, item in pending.items() if not (key in merged or is_lost(item))]
+        return compute_present_share(
+            [(record.clinic, record.example_count) for record in merged.values()],
+            [(record.clinic, record.example_count) for record in unmerged],
+        )
+
     def _weigh_contributions(
-        self, lineage: int, mergeable: list[HeldContribution], saved_share: float
+        self,
+        lineage: int,
+        mergeable: list[HeldContribution],
+        saved_share: float,
+        others: Sequence[MergeInput] = (),
     ) -> tuple[list[Term], dict[str, float], NormHistory]:
+        """Return the terms, the clip factors and the next history. `others` are only weighed."""
         merge_count = self._state.get_head(lineage).merge_count
         inputs = [held.pending.build_merge_input(merge_count) for held in mergeable]
-        if len(pending := self._state.lineages[lineage].pending) > len(mergeable):
-            # Saved contributions without a reachable holder enter a later merge too.
-            merged_ids = {held.pending.record.contribution_id for held in mergeable}
-            is_lost = self._context.holdings.is_contribution_lost
-            unmerged = [
-                item.record for key, item in pending.items() if not (key in merged_ids or is_lost(item))
-            ]
-            saved_share *= compute_present_share(
-                [(entry.clinic, entry.example_count) for entry in inputs],
-                [(record.clinic, record.example_count) for record in unmerged],
-            )
         norm_context = self._state.get_norm_context(lineage)
-        coefficients = compute_coefficients(inputs, norm_context)
+        coefficients = compute_coefficients([*inputs, *others], norm_context)
+        del coefficients[len(inputs) :]
         # The ledger records exactly the float32 value that the reducers multiply by.
-        values = (
-            np.clip([saved_share * entry.value for entry in coefficients], MIN_COEFFICIENT, 1)
-            .astype(np.float32)
-            .tolist()
-        )
+        values = array("f", [min(max(saved_share * item.value, MIN_COEFFICIENT), 1) for item in coefficients])
         clipped = {
             held.pending.record.contribution_id: coefficient.clip_factor
             for held, coefficient in zip(mergeable, coefficients, strict=True)
@@ -347,7 +390,7 @@ class MergeTracker:
             for term in merge.attempt.terms
             if all(peer.name in isolated for peer in term.holders)
         }
-        merge.excluded.update(unavailable, () if cut_off.isdisjoint(unavailable) else cut_off)
+        merge.request.excluded.update(unavailable, () if cut_off.isdisjoint(unavailable) else cut_off)
 
     def _advance_merge(self, merge: _Merge) -> None:
         attempt = merge.attempt
@@ -356,7 +399,7 @@ class MergeTracker:
             self._commit_merge(merge, result, holders[:2])
             return
         # Its roots would only fail after a timeout at each of the absent holders.
-        if not attempt.results and merge.plan_count < _MAX_PLANS - 1 and self._has_lost_input(merge):
+        if not attempt.results and merge.request.plan_count < _MAX_PLANS - 1 and self._has_lost_input(merge):
             self._replan_for_lost_holders(merge)
             return
         missing_count = attempt.count_missing_roots(len(holders))
@@ -369,7 +412,9 @@ class MergeTracker:
     def _replan_for_lost_holders(self, merge: _Merge) -> bool:
         """A further root would time out on each failed holder. The last plan ends only if it must."""
         has_lost_holder = not all(map(self._context.fleet.absent_names.isdisjoint, merge.holder_sets))
-        if not (has_lost_holder if merge.plan_count < _MAX_PLANS - 1 else self._has_lost_input(merge)):
+        if not (
+            has_lost_holder if merge.request.plan_count < _MAX_PLANS - 1 else self._has_lost_input(merge)
+        ):
             return False
         self._replan_merge(merge, "the holders of an input are unreachable")
         return True
@@ -386,8 +431,9 @@ class MergeTracker:
     def _replan_merge(self, merge: _Merge, reason: str) -> None:
         lineage = merge.plan.lineage
         self._registry.end_attempt(self._merges.pop(lineage).attempt)
-        if (plan_count := merge.plan_count + 1) <= _MAX_PLANS:
-            self.start_merge(lineage, merge.saved_share, frozenset(merge.excluded), plan_count)
+        merge.request.plan_count += 1
+        if merge.request.plan_count <= _MAX_PLANS:
+            self._send_plan(merge.request)
         else:
             self._on_outcome(MergeOutcome(lineage, failure=reason))
 
@@ -430,6 +476,5 @@ class MergeTracker:
             folds=plan.folds,
         )
         self._context.outbox.append_record(record)
-        self._context.placement.record_sizes([term.size for term in merge.attempt.terms])
         self._context.heads.publish_head(plan.lineage, working_roots=merge.attempt.list_progressing_roots())
         self._on_outcome(MergeOutcome(plan.lineage, record, merge.clipped))

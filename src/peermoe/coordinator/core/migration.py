@@ -64,11 +64,8 @@ class MigrationTracker:
 
     def _start_attempt(self, lineage: int) -> None:
         """A remainder with a blob that has no live holder waits for a later round."""
-        context, expert, head = (
-            self._context,
-            self._state.lineages[lineage].expert,
-            self._state.get_head(lineage),
-        )
+        context, head = self._context, self._state.get_head(lineage)
+        expert = self._state.lineages[lineage].expert
         table = self._state.get_blob_table(expert)
         terms = {
             key: found

@@ -8,13 +8,12 @@ roots, so they have its contributions, the parent and its remainder. See journal
 import heapq
 import math
 import zlib
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from hashlib import blake2s
-from itertools import chain
 from operator import attrgetter
+from typing import NamedTuple
 
 from peermoe.blobs.mask_sums import get_masked_shape
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, ROOT_COUNT
@@ -22,6 +21,7 @@ from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.durations import OPERATION_TIMEOUT_S
+from peermoe.ledger.seals import get_min_author_count
 from peermoe.ledger.state import LedgerState
 from peermoe.masking.contribution import get_blob_size
 from peermoe.masking.shares import order_key_holders
@@ -36,45 +36,58 @@ _CANDIDATE_COUNT = 4
 # A new holder costs its group new connections and a remainder, so only a much lower cost justifies one.
 _REPLACEMENT_COST_RATIO = 1.5
 _MAX_COMPARED_COUNT = 128
+# Costs within this ratio are ranked as equal.
+_COST_STEP = 1.1
 _SLOW_COST_RATIO, _EXCESS_TRAINING_RATIO = 20, 2
-# Loads are multiples of this, which float additions represent exactly. A substitute has one unit, so that
-# the groups choose different ones.
-_LOAD_UNIT = 1 / 16
-_MAX_IDLE_LOAD = 3 * _LOAD_UNIT
-# Relative to the load of a holder of a typical group. A holder of the shared parts computes no sum.
-_SHARED_LOAD = 0.25
+# Loads are multiples of this, which float additions represent exactly.
+_LOAD_UNIT_S = 1 / 1024
+# Of a typical group's CPU time. A substitute has a load too, so that the groups choose different ones.
+_SUBSTITUTE_SHARE, _SHARED_SHARE, _MAX_IDLE_SHARE = 1 / 16, 1 / 4, 1 / 4
 # A holder's CPU time to receive, store and sum one contribution: a fixed part, and one for its bytes.
-_CONTRIBUTION_CPU_S, _CONTRIBUTION_BYTES_PER_S = 0.0018, 4e8
-# The same for a merge, whose second part is for the expert's weights.
+_CONTRIBUTION_CPU_S, _CONTRIBUTION_BYTES_PER_S = 0.0018, 2e8
+# The same for a root's merge, whose second part is for the expert's weights.
 _MERGE_CPU_S, _WEIGHT_BYTES_PER_S = 0.008, 4e8
-_PARTIAL_SUM_CPU_S = 0.01
+_PARTIAL_SUM_CPU_S = 0.005
 # Training, downloads and predictions take the rest of a holder's core.
 _CORE_SHARE = 0.5
+# Disk writes count as load, which spreads them. Beyond this much for a group, the links decide.
+_DISK_MBPS, _MAX_WEIGHTED_WRITE_MEGABITS = 400, 200
 _GATEWAY_HOP_S = 0.1
 # What a holder sends to open a batch, in contributions.
 _MASK_SUM_RATIO = 1.5
+# A holder that would forward its part of the uploads for longer than this leaves that to faster ones.
+_MAX_FORWARDING_S = 0.5
+# Such a passive holder frees a fast peer for another group.
+_PASSIVE_COST_RATIO = 0.7
 # Every commit waits for the witnesses, whose work grows with the fleet.
 _WITNESS_COST_S_PER_CLINIC = 0.002
-# Two roots serve one relay for every eight clinics.
-_STEP_COPIES_PER_CLINIC = 1 / 16
 
 # A peer's cost, a tie-breaker and its name.
 _Rank = tuple[float, bytes, str]
 _get_name = attrgetter("name")
 
 
+class _Work(NamedTuple):
+    """What a group costs each of its holders in a round."""
+
+    cpu_s: float
+    received_megabits: float = 0.0
+    sent_megabits: float = 0.0
+    # What a root sends to the relays.
+    step_megabits: float = 0.0
+
+
 @dataclass(slots=True, eq=False)
 class _Group:
     index: int
-    load: float
     holder_count: int
-    # The bytes of its expert's contributions, if they differ from expert to expert.
-    contribution_size: int = 0
+    work: _Work
+    loads_s: dict[str, float] = field(default_factory=dict)
     # The holders, and then their substitutes.
     candidates: list[str] = field(default_factory=list)
     # The candidates as peers, with each holder that receives uploads in front. Empty if outdated.
     rankings: tuple[list[Peer], ...] = ()
-    member_count: int = 0
+    members: set[str] = field(default_factory=set)
     # The members that contribute in this round, and the number expected to.
     active: set[str] = field(default_factory=set)
     size: int = 0
@@ -85,9 +98,6 @@ class _Group:
     def holders(self) -> list[str]:
         return self.candidates[: self.holder_count]
 
-    def get_loads(self) -> dict[str, float]:
-        return dict.fromkeys(self.candidates, _LOAD_UNIT) | dict.fromkeys(self.holders, self.load)
-
 
 class Placement:
     def __init__(self, fleet: Fleet, state: LedgerState, codec: UpdateCodec) -> None:
@@ -96,19 +106,16 @@ class Placement:
         self._codec = codec
         is_small = codec.typical_size <= MAX_SMALL_CONTRIBUTION_BYTES
         self._copy_count = ROOT_COUNT if is_small or state.genesis.is_masked else 2
-        # peer -> its work as a holder, in typical groups
-        self.loads: dict[str, float] = defaultdict(float)
+        # peer -> the time that its groups take in a round
+        self.loads_s: dict[str, float] = defaultdict(float)
         self._groups: dict[int, list[_Group]] = defaultdict(list)
         self._memberships: dict[tuple[str, int], _Group] = {}
         # By failure domain, so that avoiding a domain skips none of its peers one by one.
         self._heaps: dict[str | None, list[_Rank]] = defaultdict(list)
         self._peers: dict[str, Peer] = {}
-        # The codec's size is an upper bound, which each round's mean replaces.
-        self._contribution_size: float = codec.typical_size
-        self._merged_bytes = self._merged_count = 0
         # Rises with each peer that may bring a failure domain which a group lacks.
         self._arrival_count = 0
-        self._estimate_group_cost()
+        self._update_costs()
 
     def add_peer(self, name: str) -> None:
         """Rank a clinic that has become live, or whose link, address or domain may have changed."""
@@ -117,32 +124,29 @@ class Placement:
             self._arrival_count += bool(self._fleet.domains.declared)
             if self._peers.setdefault(name, peer) != peer:
                 self._peers[name] = peer
-                for group in (group for groups in self._groups.values() for group in groups):
+                for group in self._list_groups():
                     group.rankings = ()
 
     def list_loaded_peers(self, *, includes_substitutes: bool = True) -> list[str]:
         if includes_substitutes:
-            return [name for name, load in self.loads.items() if load]
-        return [name for group in chain.from_iterable(self._groups.values()) for name in group.holders]
-
-    def record_sizes(self, sizes: Collection[int]) -> None:
-        self._merged_bytes += sum(sizes)
-        self._merged_count += len(sizes)
+            return [name for name, load in self.loads_s.items() if load]
+        return [name for group in self._list_groups() for name in group.holders]
 
     def rebalance_groups(self) -> None:
         """Call after a round, whose contributors give each group its size."""
-        self._estimate_group_cost()
+        self._drop_closed_groups()
+        self._update_costs()
         for lineage, groups in self._groups.items():
             for group in groups if lineage != SHARED else ():
-                group.size, group.active = len(group.active), set()
-                self._update_load(group, 0 if group.index else len(groups) - 1)
+                self._resize_group(lineage, group)
         members = self._fleet.members
-        peers = sorted(
-            filter(self._fleet.can_accept, self._peers), key=lambda name: -members[name].bandwidth_mbps
-        )
+        peers = sorted(filter(self._fleet.can_accept, self._peers), key=lambda n: -members[n].bandwidth_mbps)
         # A large group is the first to get a fast peer that has become free.
-        for group in sorted(chain.from_iterable(self._groups.values()), key=lambda group: -group.load):
-            self._replace_slow_holder(group, peers)
+        for group in sorted(self._list_groups(), key=lambda group: -group.work.received_megabits):
+            # Roots change one at a time, so that the others still have the remainder.
+            for _ in range(group.holder_count if group.index else 1):
+                if not self._replace_slowest_holder(group, peers):
+                    break
 
     def choose_peers(
         self, count: int, excluded: Collection[str], avoided_domains: Collection[str] = ()
@@ -205,7 +209,8 @@ class Placement:
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.
 
-        Each holder is first for an equal part of the group. The list is shared, and must not be changed.
+        Each holder that is not passive is first for an equal part of the group. The list is shared, and must
+        not be changed.
         """
         fleet, group = self._fleet, self.join_group(clinic, lineage)
         candidates = self._refresh_candidates(group)
@@ -214,8 +219,9 @@ class Placement:
             group.rankings = tuple(
                 fleet.list_peers(self.separate_shares(first[i:] + first[:i] + substitutes))
                 for i in range(self._copy_count)
+                if i >= len(first) or not self._count_faster_holders(first[i], group.work, first)
             )
-        peers = group.rankings[zlib.crc32(clinic.encode()) % self._copy_count]
+        peers = group.rankings[zlib.crc32(clinic.encode()) % len(group.rankings)]
         # `separate_shares` may have added a substitute, which no refresh of the candidates covers.
         if peers and (
             (clinic in fleet.inbound_names and clinic in map(_get_name, peers))
@@ -236,29 +242,45 @@ class Placement:
             extended = extended + self.choose_further_peers(1, other_holders, [author, *extended])
             if len(ordered := order_key_holders(extended, domains.declared)) <= position:
                 break
-        # While a single domain can hold, it has to get two. Early in an epoch, it has only reconnected first.
-        is_reconnecting = self._fleet.now - self._fleet.started_at < OPERATION_TIMEOUT_S
-        return ordered if len(ordered) >= 2 or is_reconnecting else names
+        # While a single domain can hold, it has to get two.
+        return ordered if len(ordered) >= 2 or self._may_other_domain_return(ordered) else names
+
+    def _may_other_domain_return(self, holders: list[str]) -> bool:
+        """After a takeover, a reset or a short pause, the domain of `holders` has only reconnected first."""
+        fleet = self._fleet
+        used_domains = fleet.domains.list_domains(holders)
+        return any(
+            not fleet.is_live(name) and fleet.get_absence_s(name) < OPERATION_TIMEOUT_S
+            for name, domain in fleet.domains.declared.items()
+            if domain not in used_domains and (name in fleet.inbound_names or name not in fleet.members)
+        )
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
         """A clinic keeps its group through the rounds in which it trains other experts."""
         group = self._memberships.get((clinic, lineage))
         if group is None:
             groups = self._groups[lineage]
-            limit = self._compute_size_limit(groups[0]) if groups and lineage != SHARED else math.inf
+            expert = self._state.lineages[lineage].expert
+            limit = self._compute_size_limit(expert) if lineage != SHARED else math.inf
             group = next((group for group in groups if group.size < limit), None) or self._add_group(lineage)
             group.size += lineage != SHARED
-            group.member_count += 1
+            group.members.add(clinic)
             self._memberships[clinic, lineage] = group
         group.active.add(clinic)
         return group
 
     def leave_group(self, clinic: str, lineage: int) -> None:
         if group := self._memberships.pop((clinic, lineage), None):
-            group.member_count -= 1
+            group.members.remove(clinic)
             groups = self._groups[lineage]
-            while groups and not groups[-1].member_count:
-                self._change_loads(groups.pop().get_loads(), {})
+            while groups and not groups[-1].members:
+                self._change_loads(groups.pop(), {})
+
+    def list_divided_lineages(self) -> list[int]:
+        return [lineage for lineage, groups in self._groups.items() if len(groups) > 1]
+
+    def list_group_members(self, lineage: int) -> list[set[str]]:
+        return [group.members for group in self._groups.get(lineage, ())]
 
     def list_first_holders(self, lineage: int) -> list[str]:
         """Return the lineage's roots, or the holders of the shared parts."""
@@ -268,9 +290,29 @@ class Placement:
 
     def iterate_candidates(self) -> Iterator[tuple[int, list[list[str]]]]:
         """Yield each lineage with the holders and substitutes of each of its groups."""
+        self._drop_closed_groups()
         for lineage, groups in self._groups.items():
             if groups:
                 yield lineage, list(map(self._refresh_candidates, groups))
+
+    def _list_groups(self) -> list[_Group]:
+        return [group for groups in self._groups.values() for group in groups]
+
+    def _resize_group(self, lineage: int, group: _Group) -> None:
+        group.size, group.active, group.rankings = len(group.active), set(), ()
+        chain, group_count = self._state.lineages[lineage], len(self._groups[lineage])
+        # Authors that are too few for a batch have an assignment, but do not train.
+        min_size = get_min_author_count(len(self._fleet.members)) * self._state.genesis.is_masked
+        if group_count > 1 or group.size >= min_size or chain.merged_round:
+            group.work = self._estimate_work(chain.expert, group.size, 0 if group.index else group_count)
+        else:
+            group.work = _Work(_SUBSTITUTE_SHARE * self._typical.cpu_s)
+        self._update_loads(group)
+
+    def _drop_closed_groups(self) -> None:
+        for lineage in sorted(self._groups.keys() - self._state.lineages.keys()):
+            for group in self._groups.pop(lineage):
+                self._change_loads(group, {})
 
     def _replace_unreachable_holders(self, author: str, peers: list[Peer]) -> list[Peer]:
         """An author on the cut-off side of a partition saves on that side."""
@@ -281,39 +323,46 @@ class Placement:
         names = sorted(filter(fleet.can_store, fleet.isolated_names - excluded))
         return fleet.list_peers(names[:_CANDIDATE_COUNT]) if len(names) >= 2 else peers
 
-    def _estimate_group_cost(self) -> None:
+    def _update_costs(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
-        if self._merged_bytes:
-            self._contribution_size = self._merged_bytes / self._merged_count
-        self._merged_bytes = self._merged_count = 0
-        contribution_megabits = self._contribution_size / BYTES_PER_MEGABIT
         self._best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
-        cohort_size = len(members) * spec.experts_per_round / spec.expert_count
-        group_size = min(max(cohort_size, 1), self._compute_size_limit(None))
-        self._group_cpu_s = self._estimate_cpu_s(group_size, self._contribution_size)
+        self._cohort_size = max(len(members) * spec.experts_per_round / spec.expert_count, 1)
+        self._typical = self._estimate_new_work(spec.expert_count - 1, 1)
         # A peer whose cost changed between two rebuilds would leave the heap.
         hosts = (name for name, member in members.items() if member.health and member.health.witness)
         self._witness_costs_s = dict.fromkeys(hosts, _WITNESS_COST_S_PER_CLINIC * len(members))
-        self._step_megabits = _STEP_COPIES_PER_CLINIC * len(members) * contribution_megabits
-        self._group_megabits = group_size * contribution_megabits
-        # A holder sends the other copies of its part of the uploads.
-        sent_count = group_size * (1 - 1 / self._copy_count) + _MASK_SUM_RATIO * self._state.genesis.is_masked
-        self._sent_megabits = sent_count * contribution_megabits
-        self._own_megabits = spec.experts_per_round * contribution_megabits
+        self._own_megabits = spec.experts_per_round * self._codec.typical_size / BYTES_PER_MEGABIT
         self._rebuild_heaps()
 
-    def _get_contribution_size(self, group: _Group | None) -> float:
-        return (group and group.contribution_size) or self._contribution_size
+    def _get_contribution_size(self, expert: int) -> int:
+        if self._state.genesis.is_masked:
+            return get_blob_size(get_masked_shape(self._codec, expert))
+        return self._codec.estimate_step_size(expert)
 
-    def _compute_size_limit(self, group: _Group | None) -> int:
-        limit = (
-            _MAX_GROUP_TRANSFER_S * self._best_mbps * BYTES_PER_MEGABIT / self._get_contribution_size(group)
+    def _compute_size_limit(self, expert: int) -> int:
+        max_bytes = _MAX_GROUP_TRANSFER_S * self._best_mbps * BYTES_PER_MEGABIT
+        return min(
+            max(int(max_bytes / self._get_contribution_size(expert)), _MIN_GROUP_SIZE), _MAX_GROUP_SIZE
         )
-        return min(max(int(limit), _MIN_GROUP_SIZE), _MAX_GROUP_SIZE)
 
-    def _estimate_cpu_s(self, group_size: float, contribution_size: float) -> float:
-        contribution_s = _CONTRIBUTION_CPU_S + contribution_size / _CONTRIBUTION_BYTES_PER_S
-        return group_size * contribution_s + _MERGE_CPU_S + self._codec.layout.file_size / _WEIGHT_BYTES_PER_S
+    def _estimate_new_work(self, expert: int, sum_count: int) -> _Work:
+        limit = self._compute_size_limit(expert)
+        return self._estimate_work(expert, min(self._cohort_size, limit) if sum_count else limit, sum_count)
+
+    def _estimate_work(self, expert: int, group_size: float, sum_count: int) -> _Work:
+        """`sum_count` is the lineage's number of groups for its roots, and otherwise 0."""
+        size, step_megabits = self._get_contribution_size(expert), 0.0
+        cpu_s = group_size * (_CONTRIBUTION_CPU_S + size / _CONTRIBUTION_BYTES_PER_S)
+        if sum_count:
+            cpu_s += _MERGE_CPU_S + self._codec.layout.file_size / _WEIGHT_BYTES_PER_S
+            cpu_s += (sum_count - 1) * _PARTIAL_SUM_CPU_S
+            # Two roots serve one relay for every eight clinics.
+            step_bytes = len(self._fleet.members) / 16 * self._codec.estimate_step_size(expert)
+            step_megabits = step_bytes / BYTES_PER_MEGABIT
+        # A holder sends the other copies of its part of the uploads.
+        sent_count = group_size * (1 - 1 / self._copy_count) + _MASK_SUM_RATIO * self._state.genesis.is_masked
+        megabits = size / BYTES_PER_MEGABIT
+        return _Work(cpu_s, group_size * megabits, sent_count * megabits, step_megabits)
 
     def _rebuild_heaps(self) -> None:
         self._heaps.clear()
@@ -323,34 +372,49 @@ class Placement:
     def _push_peer(self, name: str) -> None:
         heapq.heappush(self._heaps[self._fleet.domains.declared.get(name)], self._rank_peer(name))
 
-    def _estimate_cost_s(self, name: str, size_share: float, total_load: float) -> float:
-        """Return when a peer with `total_load` has merged `size_share` x a typical group."""
+    def _count_faster_holders(self, name: str, work: _Work, holders: Collection[str]) -> int:
+        """Return how many of `holders` should forward the uploads instead of `name`."""
+        members, min_mbps = self._fleet.members, work.sent_megabits / _MAX_FORWARDING_S
+        if members[name].uplink_mbps >= min_mbps:
+            return 0
+        return sum(members[other].uplink_mbps >= min_mbps for other in holders)
+
+    def _estimate_times_s(self, name: str, work: _Work, is_passive: bool) -> tuple[float, float]:
+        """Return the load that `work` adds to a holder, and the time of its forwarding."""
         member = self._fleet.members[name]
-        link_s = max(self._sent_megabits / member.uplink_mbps, self._group_megabits / member.downlink_mbps)
+        sending_s = 0.0 if is_passive else work.sent_megabits / member.uplink_mbps
+        load_s = max(work.cpu_s / _CORE_SHARE, sending_s, work.received_megabits / member.downlink_mbps)
+        load_s += min(work.received_megabits, _MAX_WEIGHTED_WRITE_MEGABITS) / _DISK_MBPS
+        return _LOAD_UNIT_S * math.ceil(load_s / _LOAD_UNIT_S), sending_s
+
+    def _estimate_cost_s(
+        self, name: str, work: _Work, other_load_s: float, is_passive: bool = False
+    ) -> float:
+        """Return when a peer with `other_load_s` has completed `work`."""
+        member = self._fleet.members[name]
+        cost_s = other_load_s + sum(self._estimate_times_s(name, work, is_passive))
         # Training shares the core, and every lineage of a late author waits for it.
-        cost_s = _EXCESS_TRAINING_RATIO * member.excess_training_s
-        cost_s += total_load * max(self._group_cpu_s / _CORE_SHARE, link_s) + size_share * link_s
-        cost_s += self._witness_costs_s.get(name, 0.0)
+        cost_s += _EXCESS_TRAINING_RATIO * member.excess_training_s + self._witness_costs_s.get(name, 0.0)
         cost_s += 0.0 if member.is_storage else self._own_megabits / member.uplink_mbps
-        # A root sends the step to the relays, through a gateway if that is faster.
-        cost_s += min(self._step_megabits / member.uplink_mbps, _GATEWAY_HOP_S)
-        return cost_s * _SLOW_COST_RATIO if member.is_slow else cost_s
+        # A root sends the step through a gateway if that is faster.
+        cost_s += min(work.step_megabits / member.uplink_mbps, _GATEWAY_HOP_S)
+        cost_s *= _SLOW_COST_RATIO if member.is_slow else 1
+        return cost_s * _PASSIVE_COST_RATIO if is_passive else cost_s
 
     def _rank_peer(self, name: str) -> _Rank:
-        cost_s = self._estimate_cost_s(name, 1, self.loads[name] + 1)
+        cost_s = self._estimate_cost_s(name, self._typical, self.loads_s[name])
+        cost_s = _COST_STEP ** math.ceil(math.log(cost_s, _COST_STEP))
         # The hash breaks ties, so that the first names do not collect every role. Its order changes
         # with the load, or two peers would share all their groups, and forward them over one connection.
-        return cost_s, blake2s(f"{name}/{self.loads[name]:g}".encode()).digest(), name
+        return cost_s, blake2s(f"{name}/{self.loads_s[name]:g}".encode()).digest(), name
 
     def _add_group(self, lineage: int) -> _Group:
         groups = self._groups[lineage]
         if lineage == SHARED:
-            group = _Group(len(groups), _SHARED_LOAD, 2)
+            group = _Group(len(groups), 2, _Work(_SHARED_SHARE * self._typical.cpu_s))
         else:
-            group = _Group(len(groups), 1, self._copy_count if groups else ROOT_COUNT)
-            if self._state.genesis.is_masked:
-                expert = self._state.lineages[lineage].expert
-                group.contribution_size = get_blob_size(get_masked_shape(self._codec, expert))
+            work = self._estimate_new_work(self._state.lineages[lineage].expert, not groups)
+            group = _Group(len(groups), self._copy_count if groups else ROOT_COUNT, work)
         groups.append(group)
         if len(groups) == 1 and lineage != SHARED and (best := self.choose_peers(1, ())):
             # After a restart or a takeover, the previous roots have the remainder and the connections.
@@ -361,48 +425,48 @@ class Placement:
             )
         return group
 
-    def _update_load(self, group: _Group, partial_sum_count: int) -> None:
-        previous = group.get_loads()
-        cpu_s = self._estimate_cpu_s(group.size, self._get_contribution_size(group))
-        load = (cpu_s + partial_sum_count * _PARTIAL_SUM_CPU_S) / self._group_cpu_s
-        group.load = _LOAD_UNIT * math.ceil(load / _LOAD_UNIT)
-        self._change_loads(previous, group.get_loads())
+    def _replace_slowest_holder(self, group: _Group, peers_by_bandwidth: list[str]) -> bool:
+        holders, work, domains = group.holders, group.work, self._fleet.domains
 
-    def _replace_slow_holder(self, group: _Group, peers_by_bandwidth: list[str]) -> None:
-        """Replace at most one holder in a round, so that the others still have the remainder."""
-        holders = group.holders
-        byte_share = (
-            group.size * self._get_contribution_size(group) / BYTES_PER_MEGABIT / self._group_megabits
-        )
-        size_share, members = max(byte_share, group.load), self._fleet.members
-        alternatives = self.choose_peers(_CANDIDATE_COUNT, holders)
-        # The ranking is for a typical group, and a larger one may need a faster peer than its first entries.
-        slowest_mbps = min((members[name].bandwidth_mbps for name in holders), default=math.inf)
-        if size_share > 1 and slowest_mbps < self._best_mbps:
-            count = bisect_left(
-                peers_by_bandwidth, -slowest_mbps, key=lambda name: -members[name].bandwidth_mbps
-            )
-            # In a large fleet, each group and round compares another sample of them.
-            stride = count // _MAX_COMPARED_COUNT + 1
-            faster = peers_by_bandwidth[(group.index + self._state.round_number) % stride : count : stride]
-            alternatives += [name for name in faster if name not in holders]
-        costs_s = {name: self._estimate_cost_s(name, size_share, self.loads[name]) for name in holders}
+        def estimate_cost_s(name: str, others: list[str]) -> float:
+            other_load_s = self.loads_s[name] - group.loads_s.get(name, 0.0)
+            return self._estimate_cost_s(name, work, other_load_s, self._is_passive(name, group, others))
+
+        costs_s = {name: estimate_cost_s(name, holders) for name in holders}
+        if (slowest := max(holders, key=costs_s.__getitem__, default=None)) is None:
+            return False
+        kept = [name for name in holders if name != slowest]
+        used_domains = domains.list_domains(kept)
+        alternatives = self.choose_peers(_CANDIDATE_COUNT, holders, used_domains)
+        # The ranking is for a typical group, and a larger one may need other peers than its first entries.
+        if work.received_megabits > self._typical.received_megabits:
+            # In a large fleet, each group and round compares another sample.
+            stride = len(peers_by_bandwidth) // _MAX_COMPARED_COUNT + 1
+            alternatives += peers_by_bandwidth[(group.index + self._state.round_number) % stride :: stride]
         for name in alternatives:
-            costs_s[name] = self._estimate_cost_s(name, size_share, self.loads[name] + group.load)
-        slowest = max(holders, key=costs_s.__getitem__, default=None)
-        domains = self._fleet.domains
-        used_domains = domains.list_domains(name for name in holders if name != slowest)
-        eligible = (name for name in alternatives if domains.declared.get(name) not in used_domains)
-        best = min(eligible, key=costs_s.__getitem__, default=None)
-        if not (slowest and best):
-            return
+            if name not in holders and domains.declared.get(name) not in used_domains:
+                costs_s[name] = estimate_cost_s(name, kept)
+        best = min((name for name in costs_s if name not in holders), key=costs_s.__getitem__, default=None)
+        if best is None:
+            return False
+        members, idle_s = self._fleet.members, _MAX_IDLE_SHARE * self._typical.cpu_s / _CORE_SHARE
         # A large group moves to a much faster link for any gain. A move back needs the full ratio.
+        size_ratio = work.received_megabits / self._typical.received_megabits
         speedup = members[best].bandwidth_mbps / members[slowest].bandwidth_mbps
-        is_upgrade = min(size_share, speedup) > _REPLACEMENT_COST_RATIO
-        # So does a group that shares its holder, to an idle peer.
-        is_upgrade |= self.loads[best] <= _MAX_IDLE_LOAD < self.loads[slowest] - group.load
-        if costs_s[slowest] > (1 if is_upgrade else _REPLACEMENT_COST_RATIO) * costs_s[best]:
-            self._set_candidates(group, [best if name == slowest else name for name in holders])
+        is_upgrade = min(size_ratio, speedup) > _REPLACEMENT_COST_RATIO
+        # So does one that frees a fast or shared holder for an idle peer, or a holder that trains long.
+        is_shared = self.loads_s[slowest] - group.loads_s[slowest] > idle_s
+        is_freed = self._is_passive(best, group, kept) and not self._is_passive(slowest, group, kept)
+        is_upgrade |= self.loads_s[best] <= idle_s and (is_shared or is_freed)
+        is_upgrade |= members[slowest].excess_training_s > members[best].excess_training_s + idle_s
+        if costs_s[slowest] <= (1 if is_upgrade else _REPLACEMENT_COST_RATIO) * costs_s[best]:
+            return False
+        self._set_candidates(group, [best if name == slowest else name for name in holders])
+        return True
+
+    def _is_passive(self, name: str, group: _Group, holders: list[str]) -> bool:
+        """Whether two faster holders forward the uploads and open the batch. A root does that itself."""
+        return group.index > 0 and self._count_faster_holders(name, group.work, holders) >= 2
 
     def _count_candidates(self) -> int:
         """With one share for each domain, a save needs two certain shares, so each has a substitute."""
@@ -423,7 +487,6 @@ class Placement:
         return group.candidates
 
     def _set_candidates(self, group: _Group, names: list[str]) -> None:
-        previous = group.get_loads()
         domains, count = self._fleet.domains, self._count_candidates()
         if domains.declared:
             # A second clinic of one domain gives way to a domain that the group lacks.
@@ -432,10 +495,19 @@ class Placement:
             names = domains.spread_names(names + further)[:count]
         group.candidates = names + self.choose_peers(count - len(names), names)
         group.rankings, group.arrival_count = (), self._arrival_count
-        self._change_loads(previous, group.get_loads())
+        self._update_loads(group)
 
-    def _change_loads(self, previous: dict[str, float], current: dict[str, float]) -> None:
-        for name in previous | current:
-            if change := current.get(name, 0) - previous.get(name, 0):
-                self.loads[name] += change
+    def _update_loads(self, group: _Group) -> None:
+        substitute = _Work(_SUBSTITUTE_SHARE * self._typical.cpu_s)
+        holders, loads_s = group.holders, {}
+        for name in group.candidates:
+            work = group.work if name in holders else substitute
+            loads_s[name] = self._estimate_times_s(name, work, self._is_passive(name, group, holders))[0]
+        self._change_loads(group, loads_s)
+
+    def _change_loads(self, group: _Group, loads_s: dict[str, float]) -> None:
+        for name in group.loads_s | loads_s:
+            if change_s := loads_s.get(name, 0) - group.loads_s.get(name, 0):
+                self.loads_s[name] += change_s
                 self._push_peer(name)
+        group.loads_s = loads_s

@@ -3,7 +3,6 @@
 from collections.abc import Container, Sequence
 
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.releases import get_release
 from peermoe.errors import RefusalError
 from peermoe.ledger.promotions import PromotionIndex
 from peermoe.ledger.records import PromotionAdopted, ReleasePromoted
@@ -30,7 +29,7 @@ def promote_release(
     It includes the release's other clinics, with unchanged models, because a client cannot fail over to a
     lower version. A revoked clinic is one of them, because its adoption binds its replacement.
     """
-    get_release(context.state, name)
+    context.state.releases.get_release(name)
     index, enrolled = context.state.promotions, context.state.list_enrolled_clinics()
     if unknown := sorted(set(clinics) - enrolled - index.by_clinic.keys()):
         raise RefusalError("unknown_node", f"no clinic is named {unknown[0][:64]!r}")
@@ -79,7 +78,7 @@ def adopt_promotion(context: Context, clinic: str, message: AdoptPromotion) -> N
 
 def describe_release(context: Context, name: str, clinic: str) -> ReleaseContents:
     """Return the weights of the cohorts that `clinic` was in when the release was created."""
-    release = get_release(context.state, name)
+    release = context.state.releases.get_release(name)
     digests = {item.expert: item.digest for item in release.lineages if item.lineage == item.expert}
     digests |= {item.expert: item.digest for item in release.lineages if clinic in item.clinics}
     blobs, holders = {}, {}

@@ -5,11 +5,13 @@ Its hedged requests go to a backup relay, which is a top relay, so that they for
 """
 
 import heapq
+import math
 import zlib
 from collections import Counter
 from functools import lru_cache
 from hashlib import blake2s
 
+from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.coordinator.core.outbox import Outbox
@@ -22,7 +24,7 @@ _MIN_RELAY_COUNT = 2
 _MAX_TOP_RELAY_COUNT = 128
 # With fewer, a gateway saves the holders one upload at most, and costs a hop.
 _MIN_RELAYS_FOR_GATEWAY = 3
-# No gateway is used if a holder uploads a step of the highest rank to all top relays within this time.
+# No gateway is used if a holder uploads the lineage's step to all top relays within this time.
 _MAX_DIRECT_UPLOAD_S = 0.15
 # A move costs a connection, so a relay keeps its clinics up to this multiple of its fair share.
 _LOAD_TOLERANCE = 1.25
@@ -31,8 +33,8 @@ _MAX_FALLBACK_RELAY_COUNT = 3
 
 
 class RelayTree:
-    def __init__(self, outbox: Outbox, fleet: Fleet, typical_step_size: int) -> None:
-        self.typical_step_size = typical_step_size
+    def __init__(self, outbox: Outbox, fleet: Fleet, codec: UpdateCodec) -> None:
+        self.estimate_step_size = codec.estimate_step_size
         self.relays: set[str] = set()
         self._outbox = outbox
         self._fleet = fleet
@@ -50,16 +52,25 @@ class RelayTree:
     def list_top_relays(self) -> set[str]:
         return {relay.name for relay in self._top}
 
-    def choose_gateway(self, lineage: int, holder_mbps: float) -> Peer | None:
-        """Return a top relay that is much faster than a version's holders, the same one in each round."""
-        faster = [relay for relay in self._top if relay.is_live and relay.uplink_mbps >= 2 * holder_mbps]
-        is_fast_enough = (
-            len(self._top) * self.typical_step_size <= _MAX_DIRECT_UPLOAD_S * holder_mbps * BYTES_PER_MEGABIT
-        )
-        if not faster or is_fast_enough or len(self._top) < _MIN_RELAYS_FOR_GATEWAY:
-            return None
-        fastest = (relay for relay in faster if 2 * relay.uplink_mbps > faster[0].uplink_mbps)
-        return max(fastest, key=lambda relay: _rank_gateway(lineage, relay.name)).peer
+    def choose_gateways(self, lineage: int, holder_mbps: float) -> tuple[Peer, ...]:
+        """Return the top relays that pass a version on to the others, the same ones in each round."""
+        step_size = self.estimate_step_size(self._outbox.state.lineages[lineage].expert)
+        megabits = len(self._top) * step_size / BYTES_PER_MEGABIT
+        if len(self._top) < _MIN_RELAYS_FOR_GATEWAY or megabits <= _MAX_DIRECT_UPLOAD_S * holder_mbps:
+            return ()
+        live = [relay for relay in self._top if relay.is_live]
+        best_mbps = max((relay.uplink_mbps for relay in live), default=0.0)
+        fastest = [relay for relay in live if 2 * relay.uplink_mbps > best_mbps]
+        if not fastest:
+            return ()
+        # With more than `balanced_count`, the holder's uploads would take longer than each gateway's.
+        balanced_count = math.sqrt(len(self._top) * holder_mbps / best_mbps)
+        count = math.ceil(min(2 * megabits / best_mbps / _MAX_DIRECT_UPLOAD_S, balanced_count, len(fastest)))
+        # Two holders share the uploads.
+        if best_mbps < 2 * holder_mbps and count * best_mbps <= 4 * holder_mbps:
+            return ()
+        chosen = heapq.nlargest(count, fastest, key=lambda relay: _rank_gateway(lineage, relay.name))
+        return tuple(self._fleet.list_peers(relay.name for relay in chosen))
 
     def choose_fallback_relays(self, clinic: str) -> list[Peer]:
         """Return live relays that may have downloaded a version before its holders failed, others each time.

@@ -18,7 +18,6 @@ from peermoe.ledger.records import (
     TrainingPaused,
     TrainingResumed,
 )
-from peermoe.ledger.releases import Release
 from peermoe.ledger.state import LedgerState
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
@@ -32,14 +31,6 @@ def set_training_paused(context: Context, is_paused: bool) -> None:
         record_type = TrainingPaused if is_paused else TrainingResumed
         context.outbox.append_record(record_type(round=context.state.round_number))
     context.outbox.require_commit()
-
-
-def get_release(state: LedgerState, name: str) -> Release:
-    if (release := state.releases.by_name.get(name)) is None:
-        raise RefusalError(
-            "unknown_release", f"there is no release named {name[:80]!r}; see `peermoe release`"
-        )
-    return release
 
 
 def create_release(context: Context, name: str, wall_time: float) -> None:
@@ -95,7 +86,7 @@ def append_release(context: Context, name: str, wall_time: float, *, is_daily: b
 
 
 def delete_release(context: Context, name: str) -> None:
-    release = get_release(context.state, name)
+    release = context.state.releases.get_release(name)
     if context.state.is_promoted(name):
         raise RefusalError("release_promoted", f"release {name!r} is promoted; promote another one first")
     # The ledger's rule permits this deletion, because release 0.2.0 did.
@@ -136,10 +127,8 @@ def rotate_checkpoints(
     With `keeps_count` their number does not fall, because a standby's `retention_days` may be outdated.
     """
     state = context.state
-    kept_count = max(
-        count_kept_checkpoints(retention_days),
-        len(list_expiring_checkpoints(state)) if keeps_count else 0,
-    )
+    min_count = len(list_expiring_checkpoints(state)) if keeps_count else 0
+    kept_count = max(count_kept_checkpoints(retention_days), min_count)
     if retention_days and (name := _choose_checkpoint_name(state, wall_time, recent_rounds)):
         append_release(context, name, wall_time, is_daily=True)
     daily_names = list_expiring_checkpoints(state)

@@ -10,7 +10,7 @@ import msgspec
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.releases import append_release, get_release
+from peermoe.coordinator.core.releases import append_release
 from peermoe.errors import RefusalError
 from peermoe.ledger import models
 from peermoe.ledger.records import ModelDescription, ModelReplaced, VersionRolledBack
@@ -96,7 +96,7 @@ def record_replacement(context: Context, model: ModelDescription, release: str |
 
 def find_other_model(state: LedgerState, release: str) -> ModelDescription | None:
     """Return the release's model, unless that is the current one."""
-    model_id = get_release(state, release).model_id
+    model_id = state.releases.get_release(release).model_id
     is_current = model_id == models.compute_model_id(state.genesis)
     return None if is_current else models.find_model(state.genesis, model_id)
 
@@ -127,7 +127,7 @@ def step_replaced_core(context: Context, event: events.Event) -> list[events.Eff
         return [events.Commit(context.outbox.take_output()._replace(messages={}), None)]
     if isinstance(event, events.SharedWeightsComputed):
         return [events.PlaceSharedWeights(())]
-    if isinstance(event, events.Attributed | events.RevocationRequested | events.OperatorEvent):
+    if isinstance(event, events.Attributed | events.OperatorEvent):
         raise RefusalError("catching_up", "the model is being replaced")
     return []
 

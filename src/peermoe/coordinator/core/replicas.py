@@ -88,9 +88,6 @@ class ReplicaIndex:
     def list_under_replicated(self) -> list[str]:
         return _describe_deficits(filter(self._is_counted, self.list_deficits()))
 
-    def count_under_replicated(self) -> int:
-        return len(self.list_under_replicated())
-
     def list_lost(self) -> list[str]:
         return _describe_deficits(deficit for deficit in self.list_deficits() if deficit.is_lost)
 
@@ -200,25 +197,26 @@ class ReplicaIndex:
         return self.is_lost(describe_blob(self._state, lineage, version.blob_digest, version))
 
     def _handle_record(self, record: records.Record) -> None:
-        if (expert := getattr(record, "expert", None)) is None:
+        if type(record) is records.ContributionSaved:
+            # Its holders are live, but one may be leaving.
+            first, second = record.holders
+            members, declared = self._fleet.members, self._fleet.domains.declared
+            is_leaving = members[first].is_leaving or members[second].is_leaving
+            if is_leaving or declared.get(first, 0) == declared.get(second):
+                self._unscanned_experts.add(record.expert)
+        elif (expert := getattr(record, "expert", None)) is None:
             if isinstance(record, _STRUCTURAL_RECORDS):
                 self._unscanned_experts.update(self._holders)
             elif isinstance(record, records.DomainsAvailable) and self._state.genesis.is_masked:
                 # A contribution that was saved without a domain may need a key share there.
                 self._context.holdings.unchecked_clinics.update(self._fleet.inbound_names)
-            return
-        holders: tuple[str, ...] = getattr(record, "holders", ())
-        if type(record) is records.ContributionSaved:
-            is_complete = True
-        elif type(record) is records.BatchSealed:
-            return
-        else:
+        elif type(record) is not records.BatchSealed:
+            holders: tuple[str, ...] = getattr(record, "holders", ())
             self._holders[expert].update(holders)
             is_merge = isinstance(record, records.VersionCommitted) and record.step_digest is not None
-            is_complete = is_merge and expert not in self._deficits
-        # The holders of a save or a merge are live, but one may be leaving.
-        if not (is_complete and self._fleet.can_hold(*holders)) or self._fleet.domains.is_one_domain(holders):
-            self._unscanned_experts.add(expert)
+            is_complete = is_merge and expert not in self._deficits and self._fleet.can_hold(*holders)
+            if not is_complete or self._fleet.domains.is_one_domain(holders):
+                self._unscanned_experts.add(expert)
 
     def _scan_expert(
         self, expert: int, trusted: set[str], unchecked: set[str], deficient_keys: set[str]

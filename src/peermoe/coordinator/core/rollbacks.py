@@ -9,29 +9,22 @@ Seeded initial weights need no holder, because every clinic computes them.
 from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 
-from peermoe.blobs.merge_rule import NormHistory
 from peermoe.coordinator.core import replacements
 from peermoe.coordinator.core.cohorts import move_clinics
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.events import ConfirmHolders, RequestConversions
-from peermoe.coordinator.core.releases import get_release
 from peermoe.coordinator.core.repair import Repairer
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import LineageClosed, LineageSplit, VersionRolledBack, format_expert
 from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
 from peermoe.ledger.state import LedgerState, Version
+from peermoe.migrations.norm_histories import find_norm_history
 from peermoe.model.protocol import FROZEN
 from peermoe.protocol.control import Conversion
 
-_NormHistories = Mapping[tuple[int, int], NormHistory]
-
 
 def roll_back_model(
-    context: Context,
-    repairer: Repairer,
-    round_number: int,
-    norm_histories: _NormHistories,
-    confirmed: frozenset[str] | None = None,
+    context: Context, repairer: Repairer, round_number: int, confirmed: frozenset[str] | None = None
 ) -> list[VersionRolledBack] | ConfirmHolders | None:
     """Restore each lineage's weights as of the end of `round_number`, once two live peers hold them."""
     state = context.state
@@ -71,15 +64,8 @@ def roll_back_model(
     if request := _request_confirmation(holders, confirmed):
         return request
     records = [
-        _restore_version(
-            context,
-            norm_histories,
-            lineage,
-            targets[lineage],
-            holders.get(lineage, ()),
-            target_round=round_number,
-        )
-        for lineage in targets
+        _restore_version(context, lineage, target, holders.get(lineage, ()), target_round=round_number)
+        for lineage, target in targets.items()
     ]
     return _publish_versions(context, records)
 
@@ -88,14 +74,13 @@ def roll_back_to_release(
     context: Context,
     repairer: Repairer,
     name: str,
-    norm_histories: _NormHistories,
     confirmed: frozenset[str] | None = None,
     conversions: Sequence[Conversion] = (),
 ) -> list[VersionRolledBack] | ConfirmHolders | RequestConversions | None:
     """Give every clinic the model that it had in the release. Cohorts change only between rounds."""
     state = context.state
     model = replacements.find_other_model(state, name)
-    items = [item for item in get_release(state, name).lineages if model or item.expert != FROZEN]
+    items = [item for item in state.releases.get_release(name).lineages if model or item.expert != FROZEN]
     members = _list_members(state, items)
     items = [item for item in items if item.lineage in state.lineages or members[item.lineage]]
     targets = {item.lineage: state.releases.versions[item.expert][item.digest] for item in items}
@@ -106,11 +91,9 @@ def roll_back_to_release(
         call := replacements.substitute_seeded_versions(context, model, items, targets, conversions)
     ):
         return call
+    isolated = context.fleet.isolated_names
     holders = {
-        item.lineage: repairer.gather_holders(
-            item.expert, targets[item.lineage], context.fleet.isolated_names
-        )
-        or ()
+        item.lineage: repairer.gather_holders(item.expert, targets[item.lineage], isolated) or ()
         for item in items
         if model or not state.is_seeded(targets[item.lineage])
     }
@@ -129,12 +112,7 @@ def roll_back_to_release(
     if model:
         replacements.record_replacement(context, model, name)
     restore_version = partial(
-        _restore_version,
-        context,
-        norm_histories,
-        release=name,
-        changes_cohorts=changes_cohorts,
-        replaces_model=bool(model),
+        _restore_version, context, release=name, changes_cohorts=changes_cohorts, replaces_model=bool(model)
     )
     records = []
     for item in items:
@@ -172,7 +150,7 @@ def replace_lost_heads(context: Context, repairer: Repairer, merging_lineages: C
             (item for item in retained if not repairer.replicas.is_version_lost(lineage, item)), None
         )
         if target and (holders := repairer.gather_holders(lineage, target, context.fleet.isolated_names)):
-            record = _restore_version(context, {}, lineage, target, holders, replaces_lost_head=True)
+            record = _restore_version(context, lineage, target, holders, replaces_lost_head=True)
             _publish_versions(context, [record])
 
 
@@ -200,7 +178,6 @@ def _list_members(state: LedgerState, items: Sequence[ReleasedLineage]) -> Mappi
 
 def _restore_version(
     context: Context,
-    norm_histories: _NormHistories,
     lineage: int,
     target: Version | ReleasedVersion,
     holders: tuple[str, ...],
@@ -211,6 +188,8 @@ def _restore_version(
     replaces_model: bool = False,
 ) -> VersionRolledBack:
     state, chain = context.state, context.state.lineages[lineage]
+    # The snapshots of release 0.1.0 have none.
+    lacks_norms = chain.expert >= 0 and target.number and not (target.norm_history or replaces_lost_head)
     record = VersionRolledBack(
         expert=chain.expert,
         lineage=lineage,
@@ -233,7 +212,9 @@ def _restore_version(
         target_round=target_round,
         replaces_model=replaces_model,
         is_after_round=not state.is_round_open,
-        norm_history=norm_histories.get((chain.expert, target.number)),
+        norm_history=find_norm_history(context.history.list_records, chain.expert, target.number)
+        if lacks_norms
+        else None,
     )
     context.outbox.append_record(record)
     return record

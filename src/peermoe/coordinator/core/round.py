@@ -1,9 +1,10 @@
 """One round: who is awaited, when each lineage seals, and when each clinic is done."""
 
-import enum
 import math
+import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
@@ -25,25 +26,15 @@ _MAX_TRAINING_S = 1800.0
 # After this many contributions, the plans of the longest merges leave before further lineages are sealed.
 _MAX_SEALED_COUNT = 1500
 _MIN_CLINICS_PER_RETURNED = 300
+_MIN_CLINICS_PER_MISSING_INTENT = 30
 # The share is above a third, so that a failure of that many clinics is still noticed at once.
 _MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE, _UNPROBED_S_PER_CLINIC = 200, 0.4, 0.002
-
-
-class _Stage(enum.Enum):
-    COLLECTING = enum.auto()
-    MERGING = enum.auto()
-    FINISHED = enum.auto()
-
-
-# Reading an enumeration's member costs several times as much as reading a global.
-_COLLECTING, _MERGING, _FINISHED = _Stage
 
 
 @dataclass(slots=True)
 class _LineageRound:
     expert: int
     result: LineageResult
-    stage: _Stage = _COLLECTING
     weights: dict[str, int] = field(default_factory=dict)
     unsaved: set[str] = field(default_factory=set)
     # contribution id -> its author, for this round's work on an older base
@@ -59,6 +50,8 @@ class _Participant:
     unsaved: set[int] = field(default_factory=set)
     # Experts whose lineage has not finished, or whose merge the clinic does not serve yet.
     unserved: set[int] = field(default_factory=set)
+    # The lineages that have not finished.
+    unmerged: set[int] = field(default_factory=set)
     # expert -> the candidates that were assigned to hold its contribution
     holders: dict[int, list[Peer]] = field(default_factory=dict)
     # expert -> its example count, while its lineage awaits further authors
@@ -113,13 +106,22 @@ class Round:
         self._awaiting_served: set[str] = set()
         # Clinics that will not serve this round's merges.
         self._not_serving: set[str] = set()
+        self._awaiting_merge: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
+        self._unfinished: set[int] = set()
+        # The clinics that were not awaited at the last check of the seals, and the lineages changed since.
+        self._unawaited: set[str] | None = None
+        self._changed_lineages: set[int] = set()
         for lineage, chain in self._state.lineages.items():
             if chain.expert >= 0:
                 result = LineageResult(expert=format_expert(chain.expert), lineage=lineage)
-                self._lineages[lineage] = entry = _LineageRound(chain.expert, result)
+                self._lineages[lineage] = _LineageRound(chain.expert, result)
                 if chain.merged_round == self.number:
-                    entry.stage, result.version = _FINISHED, self._state.get_head(lineage).number
+                    result.version = self._state.get_head(lineage).number
+                else:
+                    self._unfinished.add(lineage)
+        # Those of `_unfinished` that are not sealed.
+        self._collecting = {key: entry for key, entry in self._lineages.items() if key in self._unfinished}
 
     @property
     def elapsed_s(self) -> float:
@@ -127,8 +129,7 @@ class Round:
         return round(1000 * (self._fleet.now - self.opened_at)) / 1000
 
     def get_phase(self) -> str:
-        stages = {entry.stage for entry in self._lineages.values()}
-        return "saving" if _COLLECTING in stages else "merging" if _MERGING in stages else "serving"
+        return "saving" if self._collecting else "merging" if self._unfinished else "serving"
 
     def is_awaited(self, clinic: str) -> bool:
         return self._fleet.members[clinic].is_live and clinic not in self._late
@@ -150,6 +151,8 @@ class Round:
                 participant.holders = participant.holders | replacements
                 self._reassigned.add(clinic)
                 reassigned += [(clinic, expert) for expert in replacements]
+                if not (participant.untrained or clinic in self._late):
+                    self._saving_timer.allow_retry(self._fleet.now)
         self.send_assignments()
         return reassigned
 
@@ -218,9 +221,7 @@ class Round:
 
     def filter_merged(self, clinics: set[str]) -> set[str]:
         """Return those whose lineages have all finished."""
-        return clinics.difference(
-            *(entry.weights for entry in self._lineages.values() if entry.stage is not _FINISHED)
-        )
+        return clinics - self._awaiting_merge
 
     def has_unsaved_work(self, clinic: str) -> bool:
         return clinic in self._saving or clinic not in self.participants
@@ -234,23 +235,27 @@ class Round:
             self._interrupted.add(clinic)
 
     def list_contributed_experts(self, clinic: str) -> set[int]:
-        """Return those for which the ledger has the clinic's work on the head, or in this round's merge."""
-        state = self._state
-        return {
-            entry.expert
-            for lineage, entry in self._lineages.items()
-            if self._is_merged(clinic, lineage)
-            or (
-                state.get_lineage(clinic, entry.expert) == lineage
-                and clinic in state.get_head(lineage).authors
-            )
-        }
+        """Return those for which the ledger has the clinic's work on the head, or in or after this merge."""
+        state, experts = self._state, set()
+        for lineage, entry in self._lineages.items():
+            late = state.lineages[lineage].pending.values() if self.has_merged(lineage) else ()
+            is_member = state.get_lineage(clinic, entry.expert) == lineage
+            is_late = any(item.record.clinic == clinic for item in late)
+            if (
+                is_late
+                or self._is_merged(clinic, lineage)
+                or (is_member and clinic in state.get_head(lineage).authors)
+            ):
+                experts.add(entry.expert)
+        return experts
+
+    def has_merged(self, lineage: int) -> bool:
+        return self._state.lineages[lineage].merged_round == self.number
 
     def is_contribution_due(self, clinic: str, expert: int) -> bool:
         """Whether a participant has announced a contribution that this round's merge can still include."""
-        entry = self._lineages[self._state.get_lineage(clinic, expert)]
-        is_announced = clinic in entry.unsaved or expert in self.participants[clinic].undecided
-        return entry.stage is _COLLECTING and is_announced
+        entry = self._collecting.get(self._state.get_lineage(clinic, expert))
+        return bool(entry and (clinic in entry.unsaved or expert in self.participants[clinic].undecided))
 
     def handle_intent(self, member: Member, intent: Intent) -> None:
         clinic = member.name
@@ -277,11 +282,11 @@ class Round:
         trainable = authors.filter_trainable(clinic, example_counts)
         for expert, example_count in example_counts.items():
             lineage = self._state.get_lineage(clinic, expert)
-            if clinic in self._state.get_head(lineage).authors or self._is_merged(clinic, lineage):
+            is_collecting = lineage in self._collecting
+            is_merged = not is_collecting and self._is_merged(clinic, lineage)
+            if is_merged or clinic in self._state.get_head(lineage).authors:
                 counts[expert] = example_count
-            elif expert in trainable and not (
-                self._is_last and self._lineages[lineage].stage is not _COLLECTING
-            ):
+            elif expert in trainable and (is_collecting or not self._is_last):
                 names = authors.add_author(clinic, lineage)
                 (counts if clinic in names else participant.undecided)[expert] = example_count
                 admitted += [(name, lineage) for name in names if name != clinic]
@@ -300,13 +305,16 @@ class Round:
             lineage = state.get_lineage(clinic, expert)
             entries.append(entry := self._lineages[lineage])
             entry.weights[clinic] = example_count
+            if lineage in self._unfinished:
+                participant.unmerged.add(lineage)
+                self._awaiting_merge.add(clinic)
             if clinic in state.get_head(lineage).authors:
                 continue
             unsaved.append(expert)
-            if entry.stage is _COLLECTING:
+            if lineage in self._collecting:
                 entry.unsaved.add(clinic)
             # What comes too late for this round's merge enters the next.
-            if entry.stage is _COLLECTING or not self._is_merged(clinic, lineage):
+            if lineage in self._collecting or not self._is_merged(clinic, lineage):
                 participant.holders[expert] = self._context.placement.rank_holders(clinic, lineage)
         if unsaved:
             participant.untrained.update(unsaved)
@@ -317,12 +325,8 @@ class Round:
 
     def handle_decided_contribution(self, clinic: str, message: Declare, is_saved: bool) -> None:
         expert, base_version = message.declaration.expert, message.declaration.base_version
-        lineage = self._state.get_lineage(clinic, expert)
-        entry, participant, head = (
-            self._lineages[lineage],
-            self.participants.get(clinic),
-            self._state.get_head(lineage),
-        )
+        lineage, participant = self._state.get_lineage(clinic, expert), self.participants.get(clinic)
+        entry, head = self._lineages[lineage], self._state.get_head(lineage)
         # Late work for an earlier round does not replace this round's contribution.
         if participant and (message.round == self.number or clinic in head.authors):
             self._stop_awaiting_save(clinic, participant, entry)
@@ -352,13 +356,16 @@ class Round:
             return
         served_versions = self._fleet.members[clinic].served_versions
         for expert in participant.unserved.intersection(experts):
-            entry = self._lineages[self._state.get_lineage(clinic, expert)]
-            if entry.stage is _FINISHED and served_versions.get(expert, 0) >= (entry.result.version or 0):
+            lineage = self._state.get_lineage(clinic, expert)
+            if lineage not in self._unfinished and served_versions.get(expert, 0) >= (
+                self._lineages[lineage].result.version or 0
+            ):
                 self._mark_served(clinic, participant, expert)
 
     def handle_outcome(self, outcome: MergeOutcome) -> None:
         entry = self._lineages[outcome.lineage]
-        entry.stage, entry.result.deferral = _FINISHED, outcome.failure
+        entry.result.deferral = outcome.failure
+        self._unfinished.discard(outcome.lineage)
         if record := outcome.record:
             entry.result.version, entry.result.merged_count = record.version, len(record.contributions)
             entry.result.committed_s, entry.result.clipped = self.elapsed_s, outcome.clipped
@@ -372,21 +379,37 @@ class Round:
                 is_following = entry.expert in self._state.followed.get(clinic, ())
                 if is_member and is_following and clinic in self.participants:
                     self._add_experts(clinic, self.participants[clinic], [entry])
-        self._count_inclusions(entry.weights, entry)
-        if all(other.stage is _FINISHED for other in self._lineages.values()):
+        self._count_inclusions(entry.weights, entry, is_new=record is not None)
+        if not self._unfinished:
             self.phase_started_at = self._fleet.now
 
     def advance_lineages(self) -> None:
         self.has_due_seals = False
-        collecting = {key: entry for key, entry in self._lineages.items() if entry.stage is _COLLECTING}
-        if collecting:
+        if self._collecting:
             self._stop_awaiting_stragglers()
         is_overdue, unawaited = self._fleet.now >= self.seal_deadline, self._late | self._fleet.absent_names
         self.has_all_intents = self.has_all_intents or is_overdue or self._awaiting_intent <= unawaited
         if not self.has_all_intents:
+            # The last intents are usually those of paused clinics, and concern only their own groups.
+            if _MIN_CLINICS_PER_MISSING_INTENT * len(self._awaiting_intent - unawaited) <= len(
+                self.participants
+            ):
+                for lineage in self._context.placement.list_divided_lineages():
+                    if entry := self._collecting.get(lineage):
+                        self._seal_complete_groups(
+                            lineage, (entry.unsaved | self._awaiting_intent) - unawaited
+                        )
             return
         self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
-        due = [key for key, entry in collecting.items() if is_overdue or entry.unsaved <= unawaited]
+        if is_overdue or unawaited != self._unawaited:
+            self._unawaited, self._changed_lineages = unawaited, set(self._collecting)
+        due = []
+        for lineage in sorted(self._changed_lineages.intersection(self._collecting)):
+            if is_overdue or not (awaited := self._collecting[lineage].unsaved - unawaited):
+                due.append(lineage)
+            else:
+                self._seal_complete_groups(lineage, awaited)
+        self._changed_lineages = set(due)
         # A large fleet's pause between flushes is longer too.
         sealed_count, max_count = 0, max(_MAX_SEALED_COUNT, len(self._fleet.members))
         for lineage in sorted(due, key=lambda key: -len(self._state.lineages[key].pending)):
@@ -394,14 +417,14 @@ class Round:
             if self.has_due_seals:
                 return
             sealed_count += len(self._state.lineages[lineage].pending)
-            self._seal_lineage(lineage, collecting[lineage])
+            self._seal_lineage(lineage, self._collecting.pop(lineage))
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")
 
     def is_served(self) -> bool:
-        now, awaited = self._fleet.now, self.list_awaited_clinics(self._awaiting_served - self._not_serving)
-        if self.get_phase() != "serving":
+        if self._unfinished:
             return False
+        now, awaited = self._fleet.now, self.list_awaited_clinics(self._awaiting_served - self._not_serving)
         done_count = len(self._saved - self._awaiting_served)
         is_expired = now >= self.merge_deadline or self._serving_timer.has_expired(
             now, done_count, len(awaited)
@@ -465,7 +488,7 @@ class Round:
         is_expired = timer.has_expired(now, len(self._saved), len(awaited))
         if awaited and timer.deadline < math.inf and not is_expired:
             unsaved = (self._saving | self._awaiting_intent) - self._fleet.absent_names - self._interrupted
-            if timer.can_omit_clinics(now, unsaved, self._saved, self._fleet.members):
+            if timer.can_omit_clinics(now, unsaved, self._saved, self._fleet.members, self._count_unsaved):
                 # This is no miss: later rounds await them as usual.
                 self._late |= awaited
                 return
@@ -487,6 +510,9 @@ class Round:
                 # Later rounds do not wait for it either, until it saves something.
                 member.is_stalled = member.saved_round < self.number
 
+    def _count_unsaved(self, clinic: str) -> int | None:
+        return len(self.participants[clinic].unsaved) if clinic in self.participants else None
+
     def _is_late_again(self, clinic: str) -> bool:
         """Whether the clinic is still training, and has missed a timer since it last saved in time."""
         participant = self.participants.get(clinic)
@@ -503,21 +529,24 @@ class Round:
         participant.result.done_s = None
         self._awaiting_served.add(clinic)
         for entry in added.values():
-            if entry.stage is _FINISHED:
+            if entry.result.lineage not in self._unfinished:
                 self._count_inclusions([clinic], entry)
 
     def _is_merged(self, clinic: str, lineage: int) -> bool:
-        chain = self._state.lineages[lineage]
-        return chain.merged_round == self.number and clinic in chain.merged_authors
+        return self.has_merged(lineage) and clinic in self._state.lineages[lineage].merged_authors
 
-    def _count_inclusions(self, clinics: Iterable[str], entry: _LineageRound) -> None:
-        """Call once `entry` has finished."""
-        chain, version = self._state.lineages[entry.result.lineage], entry.result.version or 0
+    def _count_inclusions(self, clinics: Iterable[str], entry: _LineageRound, is_new: bool = False) -> None:
+        """Call once `entry` has finished. No clinic serves a version that `is_new`."""
+        lineage, version = entry.result.lineage, entry.result.version or 0
+        chain = self._state.lineages[lineage]
         merged_authors = chain.merged_authors if chain.merged_round == self.number else ()
         for clinic in clinics:
             participant = self.participants[clinic]
             participant.result.included_count += clinic in merged_authors
-            if self._fleet.members[clinic].served_versions.get(entry.expert, 0) >= version:
+            participant.unmerged.discard(lineage)
+            if not participant.unmerged:
+                self._awaiting_merge.discard(clinic)
+            if not is_new and self._fleet.members[clinic].served_versions.get(entry.expert, 0) >= version:
                 self._mark_served(clinic, participant, entry.expert)
 
     def _mark_served(self, clinic: str, participant: _Participant, expert: int) -> None:
@@ -528,6 +557,7 @@ class Round:
 
     def _stop_awaiting_save(self, clinic: str, participant: _Participant, entry: _LineageRound) -> None:
         entry.unsaved.discard(clinic)
+        self._changed_lineages.add(entry.result.lineage)
         participant.untrained.discard(entry.expert)
         participant.unsaved.discard(entry.expert)
         if not participant.unsaved and clinic in self._saving:
@@ -536,6 +566,9 @@ class Round:
             if self._fleet.now < self._saving_timer.deadline:
                 self._fleet.members[clinic].missed_round_count = 0
 
+    def _seal_complete_groups(self, lineage: int, awaited: set[str]) -> None:
+        self._merges.seal_complete_groups(lineage, awaited, partial(self._estimate_absent_counts, lineage))
+
     def _seal_lineage(self, lineage: int, entry: _LineageRound) -> None:
         pending = self._state.lineages[lineage].pending
         if not pending:
@@ -543,18 +576,27 @@ class Round:
                 MergeOutcome(lineage, failure="no contribution was saved" if entry.weights else None)
             )
             return
-        entry.stage, entry.result.sealed_s = _MERGING, self.elapsed_s
-        self._merges.start_merge(lineage, self._compute_saved_share(lineage, entry))
+        entry.result.sealed_s = self.elapsed_s
+        saved = [(item.record.clinic, item.record.example_count) for item in pending.values()]
+        share = compute_present_share(saved, self._list_absent_counts(lineage).items())
+        self._merges.start_merge(lineage, share)
 
-    def _compute_saved_share(self, lineage: int, entry: _LineageRound) -> float:
-        """Return the saved share of the expected examples, by which the merge scales its coefficients.
+    def _estimate_absent_counts(self, lineage: int) -> dict[str, int]:
+        """A custom trainer may report other counts than it announces, so the saved ones give the scale."""
+        announced = self._lineages[lineage].weights
+        saved = (item.record for item in self._state.lineages[lineage].pending.values())
+        ratios = [item.example_count / announced[item.clinic] for item in saved if announced.get(item.clinic)]
+        ratio = statistics.median_low(ratios or [1])
+        return {clinic: round(ratio * count) for clinic, count in self._list_absent_counts(lineage).items()}
+
+    def _list_absent_counts(self, lineage: int) -> dict[str, int]:
+        """Return the example counts of the expected authors that have not saved.
 
         The work of absent and withdrawn clinics enters a later merge, so this one must not take its weight.
         """
-        absent = dict(entry.weights)
+        absent = dict(self._lineages[lineage].weights)
         if self.record.training:
             absent |= self._context.selections.estimate_counts(lineage, self._unselected)
-        records = [pending.record for pending in self._state.lineages[lineage].pending.values()]
-        for record in records:
-            absent.pop(record.clinic, None)
-        return compute_present_share([(item.clinic, item.example_count) for item in records], absent.items())
+        for pending in self._state.lineages[lineage].pending.values():
+            absent.pop(pending.record.clinic, None)
+        return absent

@@ -1,14 +1,16 @@
-"""Turns an author's declaration and two holders' reports into a saved contribution."""
+"""Turns an author's declaration and two holders' reports into a saved contribution.
 
-import itertools
+A flush decides all contributions with a new report together, because that code then stays in the CPU's cache.
+"""
+
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from typing import NamedTuple
+from functools import lru_cache
+from typing import TypeVar
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.events import HistoryRead, ReadHistory
 from peermoe.coordinator.core.holdings import Reports
 from peermoe.coordinator.core.keepers import choose_masked_holders, list_live_keepers, survives_one_failure
 from peermoe.errors import RefusalError
@@ -23,21 +25,10 @@ from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
 
+T = TypeVar("T")
+
 # Status reports this many consecutive refusals of a trainer's contributions to one expert.
 _MIN_REPORTED_REFUSAL_COUNT = 3
-
-
-class _WaitingDeclaration(NamedTuple):
-    """A declaration that waits for the history, and what has been read for it."""
-
-    pin: Pin
-    message: Declare
-    # key -> the request and its answer
-    answers: dict[str, tuple[ReadHistory, HistoryRead]]
-
-
-class _HistoryMissingError(Exception):
-    """Its arguments are those of the `ReadHistory` that is needed, after `request_id`."""
 
 
 def get_pending_pin(pending: Pending) -> Pin:
@@ -51,11 +42,16 @@ def _round_norm(norm: float) -> float:
     return math.ldexp(round(mantissa * 2048), exponent - 11)
 
 
+@lru_cache(maxsize=1 << 13)
+def _intern_value(value: T) -> T:
+    """Return an earlier equal object. A group's records then share their strings, which stay in the cache."""
+    return value
+
+
 class SaveTracker:
     def __init__(
         self,
         context: Context,
-        read_history: Callable[[ReadHistory], None],
         on_decided: Callable[[str, Declare, bool], None],
         is_folding: Callable[[int], bool],
     ) -> None:
@@ -63,14 +59,11 @@ class SaveTracker:
         self._context = context
         self._state = context.state
         self._holdings = context.holdings
-        self._read_history = read_history
-        self._request_ids = itertools.count()
-        self._waiting: dict[int, tuple[ReadHistory, _WaitingDeclaration]] = {}
-        # The history reads of the declaration that `handle_history` is checking again.
-        self._answers: dict[str, tuple[ReadHistory, HistoryRead]] = {}
         self._on_decided = on_decided
         self._is_folding = is_folding
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
+        # Those that the next flush may be able to save.
+        self._candidates: dict[Pin, Reports] = {}
         # A history that ends before the last revocation would show a retired save as valid.
         self._revoked_sequence = 0
         # By clinic and expert, since its last save.
@@ -79,22 +72,28 @@ class SaveTracker:
     def handle_declare(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
         pin = declaration.get_pin(clinic)
-        if self._answer_if_decided(pin, message) or self._refuse_late_work(pin, message):
+        if self._answer_if_decided(pin, message):
             return
         declarations = self._declarations[clinic]
-        # The author may have masked the same delta again, for other holders.
-        for other in [key for key in declarations if key.expert == pin.expert] if declaration.masking else ():
-            if other.base_version == pin.base_version and declarations[other].declaration.masking:
-                del declarations[other]
+        if declaration.masking:
+            # The author may have masked the same delta again, for other holders.
+            for other in list(declarations):
+                is_same = other.expert == pin.expert and other.base_version == pin.base_version
+                if is_same and declarations[other].declaration.masking:
+                    del declarations[other]
+        elif self._refuse_late_work(pin, message):
+            return
+        needs_holders = message.needs_holders or self._lacks_shares(pin, declaration)
         if message.is_fsynced:
             reports = self._holdings.add_report(clinic, pin, 0.0)
-            pin = reports.pin if reports else pin
+            pin = pin if reports is None else reports.pin
             declarations[pin] = message
-            if reports:
-                self.try_save(reports)
-            if pin not in declarations:
-                return
-        if message.needs_holders or self._lacks_shares(pin, declaration):
+            if reports and len(reports) > 2:
+                self._candidates[pin] = reports
+                if needs_holders:
+                    self.save_contributions()
+                    needs_holders = pin in declarations
+        if needs_holders:
             self._send_holders(pin, message)
 
     def handle_held(self, clinic: str, held: Held) -> None:
@@ -104,7 +103,13 @@ class SaveTracker:
             if held.sketch:
                 reports.sketches[held.known_seeds] = held.sketch
             if len(reports) >= 2:
-                self.try_save(reports)
+                self._candidates[reports.pin] = reports
+
+    def handle_return(self, holder: str) -> None:
+        """Its reports count again."""
+        for pin in self._holdings.pins_by_clinic[holder]:
+            if pin.clinic:
+                self._candidates[pin] = self._holdings.get_reports(pin)
 
     def replace_holders(self, clinic: str, expert: int) -> None:
         """A holder has failed, perhaps between its answer to the author and its report."""
@@ -117,72 +122,53 @@ class SaveTracker:
             self._revoked_sequence = self._state.sequence
         self._declarations.pop(clinic, None)
         self._context.keys.forget_session(clinic)
-        self._waiting = {key: item for key, item in self._waiting.items() if item[1].pin.clinic != clinic}
 
-    def handle_history(self, answer: HistoryRead) -> None:
-        if waiting := self._waiting.pop(answer.request_id, None):
-            request, declaration = waiting
-            self._answers = declaration.answers | {request.key: (request, answer)}
-            try:
-                self.handle_declare(declaration.pin.clinic, declaration.message)
-            finally:
-                self._answers = {}
-
-    def try_save(self, reports: Reports) -> None:
-        declarations = self._declarations.get(reports.pin.clinic)
-        # A save needs two holders besides the author.
-        if (
-            declarations
-            and (message := declarations.get(reports.pin))
-            and len(reports) >= 2 + (reports.pin.clinic in reports)
-        ):
-            self._save_contribution(reports, message)
+    def save_contributions(self) -> None:
+        candidates, self._candidates = self._candidates, {}
+        if candidates and self._state.genesis.is_masked:
+            # Status must show a missing domain before a save does without it.
+            self._context.fleet.domains.record_availability()
+        for pin, reports in candidates.items():
+            if (declarations := self._declarations.get(pin.clinic)) and (message := declarations.get(pin)):
+                self._save_contribution(reports, message)
 
     def _save_contribution(self, reports: Reports, message: Declare) -> None:
         pin, declaration, fleet = reports.pin, message.declaration, self._context.fleet
-        author, masking = pin.clinic, declaration.masking
+        # Lookups with the fleet's own object of the name compare no characters.
+        author, masking = fleet.members[pin.clinic].name, declaration.masking
+        lineage = self._state.get_lineage(author, pin.expert)
         if masking:
             keepers = list_live_keepers(fleet, reports, author)
-            is_protected = survives_one_failure(fleet, keepers)
-            # Status must show a missing domain before a save does without it.
-            if (
-                not (is_protected and fleet.domains.has_three_domains())
-                and fleet.domains.record_availability()
-            ):
-                is_protected = survives_one_failure(fleet, keepers)
-            if not is_protected:
+            if not survives_one_failure(fleet, keepers):
                 if len(masking.key_holders) < SHARE_COUNT and self._lacks_shares(pin, declaration):
                     # It was masked while a domain was missing, which has returned.
                     self._send_holders(pin, message)
                 return
-            holders = choose_masked_holders(fleet, keepers, author)
-        else:
-            holders = fleet.domains.choose_holders(self._holdings.list_contribution_holders(pin), author)
-        lineage = self._state.get_lineage(author, pin.expert)
-        # The author repeats its declaration, which the fold's outcome then decides.
-        if masking and self._is_folding(lineage):
-            return
-        if declaration.is_external and fleet.now < self._context.draining_until:
+            # The author repeats its declaration, which the fold's outcome then decides.
+            holders = () if self._is_folding(lineage) else choose_masked_holders(fleet, keepers, author)
+        elif declaration.is_external and fleet.now < self._context.draining_until:
             # The author repeats its declaration. Otherwise API clients could keep a replacement waiting.
             return
+        else:
+            holders = fleet.domains.choose_holders(self._holdings.list_contribution_holders(pin), author)
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
         if (norm := self._find_norm(reports, message)) is None:
             return
         record = ContributionSaved(
-            contribution_id=format_contribution_id(pin.clinic, pin.expert, pin.base_version),
-            clinic=pin.clinic,
+            contribution_id=format_contribution_id(author, pin.expert, pin.base_version),
+            clinic=author,
             expert=pin.expert,
             lineage=lineage,
             base_version=pin.base_version,
-            base_digest=declaration.base_digest,
+            base_digest=_intern_value(declaration.base_digest),
             digest=pin.digest,
             holders=holders,
             example_count=declaration.example_count,
             is_external=declaration.is_external,
             norm=_round_norm(norm),
-            masking=declaration.masking,
+            masking=_intern_value(masking),
         )
         try:
             sequence = self._context.outbox.append_record(record)
@@ -208,7 +194,7 @@ class SaveTracker:
     def _refuse_late_work(self, pin: Pin, message: Declare) -> bool:
         """A trainer's update that has had no assignment needs the authors for a batch too."""
         declaration = message.declaration
-        if declaration.is_external or declaration.masking or message.is_fsynced:
+        if declaration.is_external or message.is_fsynced:
             return False
         lineage = self._state.get_lineage(pin.clinic, pin.expert)
         if not self._state.genesis.is_masked or self._context.authors.accepts_late_work(lineage):
@@ -284,11 +270,6 @@ class SaveTracker:
                 declaration.masking, pin.clinic, declaration.is_external
             ):
                 raise RefusalError("invalid_delta", violation)
-        except _HistoryMissingError as missing:
-            request = ReadHistory(next(self._request_ids), *missing.args)
-            self._waiting[request.request_id] = request, _WaitingDeclaration(pin, message, self._answers)
-            self._read_history(request)
-            return True
         except RefusalError as error:
             if same_delta:
                 # This request may have had the receipt before its author was revoked.
@@ -365,7 +346,9 @@ class SaveTracker:
         waiting = self._declarations[pin.clinic].get(pin)
         if waiting and waiting.declaration == refusal.declaration:
             del self._declarations[pin.clinic][pin]
-        self._context.outbox.require_commit()
+        # `catching_up` claims nothing, and its commits would take the tokens of the awaited history.
+        if refusal.code != "catching_up":
+            self._context.outbox.require_commit()
         self._context.outbox.send_message(pin.clinic, refusal)
         self._on_decided(pin.clinic, message, False)
 
@@ -383,19 +366,10 @@ class SaveTracker:
         # No save on a base follows the record that pruned the base from the state.
         max_sequence = self._state.sequence if is_used else self._state.pruned_sequences[pin.expert]
         key = format_contribution_id(pin.clinic, pin.expert, pin.base_version)
-        return self._lookup_history(key, max_sequence, False).saved
+        return self._context.history.lookup_identity(key, max_sequence)
 
     def _list_records(self, key: str, max_sequence: int) -> NumberedRecords:
-        return self._lookup_history(key, max(max_sequence, self._revoked_sequence), True).records
-
-    def _lookup_history(self, key: str, max_sequence: int, lists_records: bool) -> HistoryRead:
-        request, answer = self._answers.get(key, (None, None))
-        if answer and answer.error:
-            raise RefusalError("catching_up", answer.error)
-        # A read that found no save is valid only up to the `max_sequence` of its request.
-        if request and answer and (answer.saved or request.max_sequence >= max_sequence):
-            return answer
-        raise _HistoryMissingError(key, max_sequence, lists_records)
+        return self._context.history.list_records(key, max(max_sequence, self._revoked_sequence))
 
     def _send_receipt(
         self, pin: Pin, message: Declare, sequence: int, record: ContributionSaved, is_awaited: bool

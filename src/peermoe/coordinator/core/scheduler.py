@@ -169,7 +169,7 @@ class Scheduler:
 
     def send_round_state(self, member: Member) -> None:
         if self.round and not self._closing:
-            self._send_round_open(self.round, member.name)
+            self._send_round_open(self.round, member.name, is_rejoin=True)
         elif self._closing or (self._state.round and not self._state.is_round_open):
             # Between rounds, a returning clinic still refreshes its experts and its personal parts.
             self._context.outbox.send_message(member.name, RoundClosing(self._state.round_number, True))
@@ -349,7 +349,7 @@ class Scheduler:
         elif self._awaits_reconnections():
             return "the clinics are reconnecting"
         elif self.shared_sample_size is None:
-            return "loading the shared parts"
+            return "the last shared step is still running"
         elif budget := self._state.genesis.model.privacy:
             # The round would spend its part of the budget without a sum.
             live = self._fleet.list_live_members()
@@ -438,7 +438,7 @@ class Scheduler:
             if member.is_connected:
                 self._send_round_open(self.round, member.name)
 
-    def _send_round_open(self, current: Round, clinic: str) -> None:
+    def _send_round_open(self, current: Round, clinic: str, is_rejoin: bool = False) -> None:
         self._context.heads.send_pending(clinic)
         order = list(self._upload_order) if current.record.training else []
         if self._state.genesis.is_masked:
@@ -449,13 +449,18 @@ class Scheduler:
             order = [expert for expert in order if expert in self._fitting_experts]
         # A restarted clinic has forgotten what it trained in this round, and may select other experts.
         max_count = None
+        unsaved = self._list_unsaved_experts(clinic) if is_rejoin or self._is_round_resumed else set()
         if (participant := current.participants.get(clinic)) and participant.experts:
             order = [expert for expert in order if current.is_contribution_due(clinic, expert)]
-        elif self._is_round_resumed and (unsaved := self._list_unsaved_experts(clinic)):
+        elif self._is_round_resumed and unsaved:
             order = [expert for expert in order if expert in unsaved]
         elif self._is_round_resumed and (contributed := current.list_contributed_experts(clinic)):
             max_count = max(self._state.genesis.model.experts_per_round - len(contributed), 0)
             order = [expert for expert in order if max_count and expert not in contributed]
+        # On a merged head, a repeat of unsaved work would have another identity, and be saved too.
+        for expert in unsaved.intersection(order):
+            if current.has_merged(self._state.get_lineage(clinic, expert)):
+                order.remove(expert)
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
         required = [item for item in self._context.authors.list_required_experts(clinic) if item in order]
         is_training = current.record.training or bool(required)

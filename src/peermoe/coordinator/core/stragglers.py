@@ -2,8 +2,8 @@
 
 import math
 import statistics
-from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping
 
 from peermoe.coordinator.core.fleet import Member
 
@@ -13,10 +13,15 @@ _FINISHED_RATIO = 9
 _MIN_GRACE_S = 1.1
 # One straggler may delay this many clinics for the whole grace period, and more clinics for a part of it.
 _MAX_DELAYED_COUNT = 150
-# A seal may omit one of this many clinics of each link class, which keeps each class's inclusion above 99%.
-_MIN_CLINICS_PER_OMITTED = 125
+# The seals may omit one in this many contributions: of all clinics, of those with the slowest uplinks, and of
+# each other large link class. The first two stay above 99% although a clinic is wrongly taken for absent.
+_MIN_SAVED_PER_OMITTED, _MIN_SLOWEST_SAVED_PER_OMITTED, _MIN_CLASS_SAVED_PER_OMITTED = 150, 200, 100
+# A smaller class could never spare a single slow clinic.
+_MIN_CLASS_SIZE = 50
+# Their authors are at most one in this many clinics.
+_MAX_OMITTED_CLINIC_RATIO = 50
 # Those clinics get this part of the grace period.
-_OMITTED_GRACE_FRACTION = 1 / 20
+_OMITTED_GRACE_FRACTION = 1 / 40
 # A clinic is slow if it trains for longer than this multiple of the median, plus the margin.
 _SLOW_RATIO, _SLOW_MARGIN_S = 3, 0.3
 _MAX_BACKOFF_EXPONENT = 6
@@ -41,6 +46,10 @@ class StragglerTimer:
             self.deadline = now + self._grace_s
         return now >= self.deadline
 
+    def allow_retry(self, now: float) -> None:
+        """A clinic must upload again because its holder has failed, which does not make it a straggler."""
+        self.deadline = max(self.deadline, now + _MIN_GRACE_S)
+
     def delays_too_many(self, now: float, awaited_count: int) -> bool:
         """Whether no clinic has finished for the awaited ones' part of the grace period.
 
@@ -50,23 +59,42 @@ class StragglerTimer:
         return (now - finished_at) * finished_count > self._grace_s * _MAX_DELAYED_COUNT * awaited_count
 
     def can_omit_clinics(
-        self, now: float, unfinished: set[str], finished: set[str], members: Mapping[str, Member]
+        self,
+        now: float,
+        unfinished: set[str],
+        finished: set[str],
+        members: Mapping[str, Member],
+        count_unsaved: Callable[[str], int | None],
     ) -> bool:
-        """Whether `unfinished` fit each link class's budget, and have had their part of the grace period."""
-        max_count = len(finished) // _MIN_CLINICS_PER_OMITTED
-        if self._omission_deadline == math.inf and len(unfinished) <= max_count:
-            finished_counts = _count_link_classes(members[name] for name in finished)
+        """Whether the unsaved work fits the budgets, and has had its part of the grace period.
+
+        `count_unsaved` returns None for a clinic that has not announced its experts.
+        """
+        is_near = max(_MAX_OMITTED_CLINIC_RATIO * len(unfinished), _MIN_SAVED_PER_OMITTED) <= len(finished)
+        if self._omission_deadline == math.inf and is_near:
+            all_members = [members[name] for name in (*finished, *unfinished)]
+            # A link class is an octave of uplink rates.
+            classes: dict[int, list[Member]] = defaultdict(list)
+            for member in all_members:
+                classes[int(member.uplink_mbps).bit_length()].append(member)
+            budgets = [
+                (all_members, _MIN_SAVED_PER_OMITTED),
+                (classes[min(classes)], _MIN_SLOWEST_SAVED_PER_OMITTED),
+                *(
+                    (group, _MIN_CLASS_SAVED_PER_OMITTED)
+                    for group in classes.values()
+                    if len(group) >= _MIN_CLASS_SIZE
+                ),
+            ]
+            max_count = max(len(member.example_counts) for member in all_members)
+            unsaved = {name: count_unsaved(name) or max_count for name in unfinished}
             if all(
-                _MIN_CLINICS_PER_OMITTED * count <= finished_counts[link_class]
-                for link_class, count in _count_link_classes(members[name] for name in unfinished).items()
+                ratio * sum(unsaved.get(member.name, 0) for member in group)
+                <= sum(len(member.example_counts) for member in group if member.name in finished)
+                for group, ratio in budgets
             ):
                 self._omission_deadline = now + _OMITTED_GRACE_FRACTION * self._grace_s
         return now >= self._omission_deadline
-
-
-def _count_link_classes(members: Iterable[Member]) -> Counter[tuple[int, bool]]:
-    """A link class is an octave of uplink rates, with or without inbound connections."""
-    return Counter((int(member.uplink_mbps).bit_length(), member.peer is None) for member in members)
 
 
 def list_overdue_members(served_s: Mapping[Member, float], committed_s: float) -> list[Member]:

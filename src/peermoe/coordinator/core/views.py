@@ -7,7 +7,7 @@ from peermoe.config import RoundConfig
 from peermoe.coordinator.core.cohorts import count_users, find_largest_lineages
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.promotions import describe_approval, describe_release
-from peermoe.coordinator.core.releases import count_kept_checkpoints, get_release, list_expiring_checkpoints
+from peermoe.coordinator.core.releases import count_kept_checkpoints, list_expiring_checkpoints
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.stragglers import StragglerTimer
@@ -132,9 +132,7 @@ class CoreView:
     def count_live_clinics(self) -> tuple[int, int]:
         """Return the number of live clinics, and of those that are inbound."""
         fleet = self._fleet
-        return len(fleet.members) - len(fleet.absent_names), len(fleet.inbound_names) - len(
-            fleet.inbound_names & fleet.absent_names
-        )
+        return len(fleet.members) - len(fleet.absent_names), len(fleet.inbound_names - fleet.absent_names)
 
     def is_live(self, clinic: str) -> bool:
         return self._fleet.is_live(clinic)
@@ -181,9 +179,6 @@ class CoreView:
     def list_under_replicated(self) -> list[str]:
         return self._replicas.list_under_replicated()
 
-    def count_under_replicated(self) -> int:
-        return self._replicas.count_under_replicated()
-
     def list_lost(self) -> list[str]:
         return self._replicas.list_lost()
 
@@ -204,8 +199,8 @@ class CoreView:
     def list_peers(self, names: Iterable[str]) -> list[Peer]:
         return self._context.fleet.list_peers(names)
 
-    def list_reachable_clinics(self) -> list[str]:
-        return list(filter(self._context.fleet.is_reachable, self._context.fleet.members))
+    def is_reachable(self, clinic: str) -> bool:
+        return self._fleet.is_reachable(clinic)
 
     def has_capacity(self, clinic: str) -> bool:
         """Whether it has declared one."""
@@ -220,9 +215,6 @@ class CoreView:
         largest, are_sizes_known = find_largest_lineages(self._context)
         heads = [self._context.heads.describe_head(lineage) for lineage in largest]
         return SharedHeads(heads, self.state.list_head_numbers(clinic), are_sizes_known)
-
-    def check_release(self, name: str) -> None:
-        get_release(self.state, name)
 
     def describe_model(self, clinic: str) -> AdoptModel:
         return AdoptModel(self.state.genesis, describe_approval(self.state, clinic))
@@ -314,15 +306,11 @@ class CoreView:
         is_storage = name in self.state.domains.storage_peers
         lag = round_number - member.current_round if member and member.is_live and not is_storage else 0
         if lag > MAX_STALENESS and (problem_round or 0) < round_number - 1:
-            problem_round, problem = (
-                round_number,
-                f"behind: it has not served a current model for {lag} rounds",
-            )
+            problem_round = round_number
+            problem = f"behind: it has not served a current model for {lag} rounds"
         health = member.health if member else None
-        promoted, adoption = (
-            None if is_storage else self.state.promotions.get_promotion(name),
-            self.state.promotions.adoptions.get(name),
-        )
+        promoted = None if is_storage else self.state.promotions.get_promotion(name)
+        adoption = self.state.promotions.adoptions.get(name)
         served = adoption.promotion if adoption else None
         if member and member.lost_approval:
             problem_round, problem = round_number, member.lost_approval

@@ -165,10 +165,8 @@ class History(msgspec.Struct, kw_only=True):
             if outcome.accuracy is not None or outcome.shifts or clinic.accuracy is None:
                 clinic.shifts = outcome.shifts
             if outcome.contribution_count:
-                clinic.contribution_round, clinic.contribution_count = (
-                    result.round,
-                    outcome.contribution_count,
-                )
+                clinic.contribution_round = result.round
+                clinic.contribution_count = outcome.contribution_count
                 clinic.included_count = outcome.included_count
         self.clinics = {name: clinic for name, clinic in self.clinics.items() if name in members}
         accuracies = [

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from peermoe.coordinator.archive import NumberedRecords
 from peermoe.coordinator.dashboard.history import load_history
-from peermoe.coordinator.monitor import Monitor
+from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import POLL_S
 from peermoe.errors import InputError, RefusalError
 from peermoe.protocol.control import Health
@@ -18,13 +18,14 @@ from peermoe.storage.json_files import encode_json_file
 logger = logging.getLogger(__name__)
 
 _MAX_DEFERRED_POLL_COUNT = 10
+_PAGE_BYTES = 256 << 10
 # In a large fleet some absence changes every second, and a save takes the event loop 0.1 ms a clinic.
 _SAVE_INTERVAL_S_PER_CLINIC = 0.01
 
 
 class HistoryRecorder:
-    def __init__(self, monitor: Monitor, state_directory: Path) -> None:
-        self._monitor = monitor
+    def __init__(self, service: CoordinatorService, state_directory: Path) -> None:
+        self._service = service
         self._path = state_directory / "dashboard.json"
         self.history = load_history(self._path)
         # None after a change of a clinic's health or absence.
@@ -40,7 +41,7 @@ class HistoryRecorder:
         """Called within each commit, so the work is left to `update_history`."""
         if records:
             # Any other coordinator may be reading old records.
-            self._queued.append((records, time.time() if self._monitor.is_active() else None))
+            self._queued.append((records, time.time() if self._service.is_active else None))
             self._committed_sequence = records[-1][0]
 
     def update_history(self) -> dict[str, Health | None]:
@@ -49,32 +50,31 @@ class HistoryRecorder:
         for records, commit_time in self._queued:
             history.add_records(records, commit_time)
         self._queued.clear()
-        reports = self._monitor.list_health()
+        view, notify_standbys = self._service.get_view(), self._service.ledger.changed.notify_waiters
+        reports = view.list_health()
         for name, health in reports.items():
             if health and history.get_clinic(name).health != health:
                 history.set_health(name, health)
                 self._saved_round = None
-        if history.update_absences(self._monitor.map_absences(), time.time()):
+        if history.update_absences(view.map_absences(), time.time()):
             self._saved_round = None
-            self._monitor.notify_standbys()
-        for result in self._monitor.list_results():
+            notify_standbys()
+        for result in self._service.results:
             if result.training and result.round > history.last_round:
                 history.add_round(result, reports)
-                for name, experts in self._monitor.map_used_experts().items():
+                for name, experts in view.map_used_experts().items():
                     if experts and name in history.clinics:
                         history.clinics[name].experts = tuple(sorted(experts))
-                history.user_counts = self._monitor.count_lineage_users() or history.user_counts
-                self._monitor.notify_standbys()
+                history.user_counts = view.count_lineage_users() or history.user_counts
+                notify_standbys()
         return reports
 
     async def _wait_for_update(self) -> None:
         """A round's saves and merges need the event loop first. An open dashboard makes its own updates."""
         for _ in range(_MAX_DEFERRED_POLL_COUNT):
             await asyncio.sleep(POLL_S)
-            has_new_result = any(
-                result.round > self.history.last_round for result in self._monitor.list_results()
-            )
-            if has_new_result or not self._monitor.is_round_unserved():
+            has_new_result = any(result.round > self.history.last_round for result in self._service.results)
+            if has_new_result or not self._service.progress.is_round_unserved:
                 return
 
     async def record_history(self) -> None:
@@ -85,7 +85,7 @@ class HistoryRecorder:
                 self.update_history()
             with contextlib.suppress(RefusalError):
                 # Empty, unless a restart or a snapshot has left a gap before the queued records.
-                history.add_records(await self._monitor.read_records(history.sequence))
+                history.add_records(await self._service.archive.read_records(history.sequence, _PAGE_BYTES))
             if self._saved_round != history.last_round and loop.time() >= save_at:
                 self._saved_round = history.last_round
                 save_at = loop.time() + _SAVE_INTERVAL_S_PER_CLINIC * len(history.clinics)

@@ -15,12 +15,12 @@ from peermoe.coordinator.dashboard.alarms import (
     list_warnings,
 )
 from peermoe.coordinator.dashboard.history import ClinicHistory
-from peermoe.coordinator.dashboard.mirror import HistoryMirror
 from peermoe.coordinator.dashboard.overview import MAX_LISTED_COUNT, Overview, summarise_experts
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
 from peermoe.coordinator.dashboard.releases import ClinicRelease, describe_clinic_release, summarise_releases
 from peermoe.coordinator.monitor import Monitor
 from peermoe.coordinator.read_confirmation import NoTokensError
+from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response
@@ -65,11 +65,12 @@ class ClinicDetails(msgspec.Struct, kw_only=True):
 
 
 class Dashboard:
-    def __init__(self, monitor: Monitor, recorder: HistoryRecorder, mirror: HistoryMirror) -> None:
+    def __init__(self, service: CoordinatorService, monitor: Monitor, recorder: HistoryRecorder) -> None:
+        self._service = service
         self._monitor = monitor
         self._recorder = recorder
         self._history = recorder.history
-        self._mirror = mirror
+        self._mirror = service.ledger.mirror
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -84,7 +85,7 @@ class Dashboard:
         absent, hosts = monitor.list_absent_witnesses(), self._history.map_witness_hosts()
         live_reports = (reports.get(clinic.name) for clinic in fleet.clinics if clinic.state == "live")
         fleet.alarm = describe_alarm(
-            status, absent, hosts, monitor.is_committing(), filter(None, live_reports)
+            status, absent, hosts, self._service.is_committing(), filter(None, live_reports)
         )
         for clinic in fleet.clinics:
             self._extend_absence(clinic)
@@ -109,7 +110,7 @@ class Dashboard:
 
     async def _build_overview(self) -> Overview:
         monitor, history = self._monitor, self._history
-        monitor.poll_witnesses()
+        self._service.poll_witnesses()
         fleet, status = await monitor.build_fleet(POLL_S / 2), monitor.build_status()
         self.add_alarms(status, fleet)
         if not any(lineage.user_count for lineage in fleet.lineages):
@@ -121,9 +122,9 @@ class Dashboard:
             status=status,
             alarm=fleet.alarm,
             warnings=fleet.warnings,
-            has_quorum=monitor.is_committing()
+            has_quorum=self._service.is_committing()
             and 2 * len(monitor.list_absent_witnesses()) < status.witness_count,
-            has_taken_over=monitor.has_taken_over(),
+            has_taken_over=self._service.ledger.has_followed,
             other_coordinators=self._mirror.list_links(),
             events=history.events,
             is_accuracy_outdated=any(history.predates_rollback(last.round) for last in history.rounds[-1:]),

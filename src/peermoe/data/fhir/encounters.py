@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -18,6 +19,7 @@ from peermoe.data.fhir.reader import ResourceFile
 from peermoe.data.fhir.resources import Resource, Value, parse_time
 from peermoe.data.notes import Notes, create_label_parser, parse_notes
 from peermoe.errors import InputError
+from peermoe.progress import ProgressCallback
 from peermoe.text import normalise_text
 
 # LOINC's answers for the Emergency Severity Index.
@@ -62,8 +64,9 @@ class EncounterTable:
         self.errors: list[str] = []
         self.notices: list[str] = []
 
-    def update_notes(self, files: Mapping[Path, ResourceFile], report_progress: Callable[[], None]) -> None:
+    def update_notes(self, files: Mapping[Path, ResourceFile], on_progress: ProgressCallback) -> None:
         """`files` are oldest first."""
+        report_progress = partial(on_progress, "joining FHIR resources", 0, 1)
         if [(path, id(file)) for path, file in files.items()] == [(p, id(f)) for p, f in self._files.items()]:
             return
         self._files, self.errors = files, [problem for file in files.values() for problem in file.problems]
@@ -79,7 +82,7 @@ class EncounterTable:
             for key, resource in resources.items()
             if key.startswith("Encounter/")
             and resource.values
-            and not _is_removed(resources.get(resource.parent))
+            and not resources.get(resource.parent, resource).is_removed
         ]
         self.notices = self._describe_unused_resources(current)
 
@@ -89,7 +92,7 @@ class EncounterTable:
 
         content = self._format_table(encounters, resources, report_progress)
         try:
-            self.notes = parse_notes(self.path, content, self._labels, self._note_format, report_progress)
+            self.notes = parse_notes(self.path, content, self._labels, self._note_format, on_progress)
             problems, self.notes = self.notes.problems, replace(self.notes, problems=[])
         except InputError as error:
             problems = [str(error)]
@@ -149,7 +152,9 @@ def list_related_resources(
 ) -> list[Resource]:
     """Return the encounter, its patient and `children`, oldest first."""
     patient = [resources[encounter.parent]] if encounter.parent in resources else []
-    return sorted([encounter, *patient, *children], key=_get_times)
+    return sorted(
+        [encounter, *patient, *children], key=lambda item: (item.effective_at or 0, item.updated_at or 0)
+    )
 
 
 def select_cells(
@@ -169,14 +174,6 @@ def select_cells(
 def _format_label(value: Value, parse_label: Callable[[str], int | None]) -> str:
     codes = (_ESI_LEVELS.get(code, code) for code in value.codes)
     return next((code for code in codes if parse_label(code) not in (None, -1)), value.text)
-
-
-def _is_removed(resource: Resource | None) -> bool:
-    return resource is not None and resource.is_removed
-
-
-def _get_times(resource: Resource) -> tuple[float, float]:
-    return resource.effective_at or 0, resource.updated_at or 0
 
 
 def _select_value(column: ColumnSources, resources: Sequence[Resource], encounter: Resource) -> Value:

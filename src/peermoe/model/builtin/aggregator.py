@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.model.builtin import column_statistics, gate
+from peermoe.model.builtin import column_statistics, gate, known_words
 from peermoe.model.builtin.label_order import NOISY_LOG_PRIOR_SCALE, measure_label_order
 from peermoe.model.builtin.new_topics import add_topics, find_new_words
 from peermoe.model.builtin.notes import TUNING_UPDATE_COUNT
@@ -130,7 +130,7 @@ class BuiltinAggregator:
         update_count = float(shared["update_count"][0])
         gate_tensors = self._update_gate(round_number, shared, sums)
         result: dict[str, np.ndarray] = {**shared, **gate_tensors}
-        result |= column_statistics.fit_columns(shared, sums)
+        result |= {**column_statistics.fit_columns(shared, sums), **known_words.update_filter(shared, sums)}
         if "linear" in sums:
             result["linear"] = shared["linear"] + self._compute_step(sample, sums)
         for name in ("linear_frequencies", "expert_frequencies", "note_counts"):

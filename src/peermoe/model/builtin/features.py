@@ -1,50 +1,27 @@
 """Turns texts into hashed features: words, stems, bigrams of stems and binned numbers."""
 
-import functools
-import re
+import struct
 import zlib
-from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import compress, count
-from typing import Final, NamedTuple
+from itertools import chain
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.columns import Note
 from peermoe.columns.categories import split_prose
-from peermoe.model.builtin.negation import (
-    AFFIRMED,
-    AMBIGUOUS,
-    ANSWER_CUES,
-    CUES,
-    NEGATED,
-    SIGN_INITIALS,
-    SIGN_PATTERN,
-    compute_polarities,
-    is_symptom,
-    is_word,
-    replace_symbols,
-)
 from peermoe.model.builtin.spec import Options
-from peermoe.model.builtin.uncertain_scopes import (
-    UNREAD_DENIAL_WORDS,
-    NoteScopes,
-    PhraseTest,
-    list_trigger_indices,
-)
-from peermoe.model.emergency_list import EMERGENCY_TERMS
-from peermoe.progress import ProgressCallback, ignore_progress
+from peermoe.progress import ProgressCallback
+from peermoe.text.negation import AFFIRMED, AMBIGUOUS, NEGATED
+from peermoe.text.parsed_text import SIGN_INITIALS, START, ParsedText, Reading
+from peermoe.text.uncertain_scopes import PhraseTest
+from peermoe.text.word_cache import WordCache
 
 Indices = NDArray[np.intp]
 Hashes = NDArray[np.uint32]
 
-# 0xFF never occurs in UTF-8, so no text can contain the separator.
-_SEPARATOR: Final = b"\xff"
-_TOKEN_PATTERN: Final = re.compile(
-    rb"[a-z\x80-\xfe][a-z\x80-\xfe']*|\d{1,9}(?:\.\d{1,3})?|[.,;|?!\n\xff]|" + SIGN_PATTERN
-)
 _STEM_LENGTH: Final = 4
 # Bounds the memory of the token list, and the time between progress reports.
 _CHUNK_CHARACTER_COUNT: Final = 30_000
@@ -52,20 +29,17 @@ _CHUNK_CHARACTER_COUNT: Final = 30_000
 _BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
 _MULTIPLIER: Final = np.uint32(0x9E3779B1)
-_INVERSE_MULTIPLIER: Final = np.uint32(pow(int(_MULTIPLIER), -1, 1 << 32))
 _AMBIGUITY_SALT: Final = np.uint32(4)
 
 _WORD, _NUMBER, _PUNCTUATION, _START, _SIGN = range(5)
-_KINDS: Final = np.full(256, _WORD, np.uint8)
-_KINDS[list(b"0123456789")] = _NUMBER
-_KINDS[list(b".,;|?!\n")] = _PUNCTUATION
-_KINDS[_SEPARATOR[0]] = _START
-_KINDS[list(SIGN_INITIALS)] = _SIGN
-_CUE_HASHES: Final = np.array(sorted(map(zlib.crc32, CUES)), np.uint32)
-_EMERGENCY_WORDS: Final = frozenset(" ".join(EMERGENCY_TERMS).encode().split())
-# Only a note with one of these affirmed, or with a form's answer, is searched for uncertain findings.
-_SEARCHED_WORDS: Final = UNREAD_DENIAL_WORDS.union(term.split()[-1].encode() for term in EMERGENCY_TERMS)
-_SEARCHED_HASHES: Final = np.array(sorted(map(zlib.crc32, _SEARCHED_WORDS)), np.uint32)
+_KINDS: Final = {
+    **dict.fromkeys(b"0123456789", _NUMBER),
+    **dict.fromkeys(b".,;|?!\n", _PUNCTUATION),
+    **dict.fromkeys(SIGN_INITIALS, _SIGN),
+    START[0]: _START,
+}
+# What `_encode_token` returns. Only a number has a value.
+_TOKEN_RECORD: Final = np.dtype([("hash", "u4"), ("stem", "u4"), ("kind", "u8"), ("value", "f8")])
 
 
 @dataclass(frozen=True)
@@ -118,14 +92,24 @@ class Features:
         return Features(self.terms.select_rows(rows), words, self.is_phrase_start[positions], word_terms)
 
 
-class Reading(NamedTuple):
-    """A note with the opposite polarity of its uncertain `words`."""
+@dataclass(frozen=True)
+class ParsedFeatures(Features):
+    """Features with their source, which the checks of a prediction read. Training notes do not keep it."""
 
-    row: int
-    words: list[str]
-    is_denial: bool
-    # The note with each run of `words` as a sentence, for a model that reads more than terms.
-    text: str
+    texts: Sequence[ParsedText]
+    # Those of all `texts`.
+    tokens: Sequence[bytes]
+    # For each word: its index in `tokens`, its polarity, and its further term if that is ambiguous.
+    token_indices: Indices
+    polarities: NDArray[np.uint8]
+    ambiguous_terms: Hashes
+
+    def list_words(self, is_selected: NDArray[np.bool_]) -> Iterator[tuple[int, str]]:
+        """Yield the row and the spelling of each selected word."""
+        positions = np.flatnonzero(is_selected & (self.words.hashes != 0))
+        rows = self.words.offsets.searchsorted(positions, "right") - 1
+        for row, index in zip(rows.tolist(), self.token_indices[positions].tolist(), strict=True):
+            yield row, self.tokens[index].decode(errors="replace")
 
 
 def compute_buckets(hashes: Hashes, bucket_count: int, shift: int = 0) -> Indices:
@@ -151,17 +135,9 @@ def normalise_rows(matrix: NDArray[np.float32]) -> NDArray[np.float32]:
     return matrix
 
 
-def extract_features(
-    texts: Sequence[str], options: Options, on_progress: ProgressCallback = ignore_progress
-) -> Features:
-    chunks, start, character_count = [], 0, 0
-    for stop, text in enumerate(texts, 1):
-        character_count += len(text) + 1
-        if character_count >= _CHUNK_CHARACTER_COUNT or stop == len(texts):
-            chunks.append(_extract_chunk(texts[start:stop], options))
-            start, character_count = stop, 0
-            on_progress("extracting features", stop, len(texts))
-    return _concatenate_features(chunks)
+def extract_features(texts: Sequence[str], options: Options) -> ParsedFeatures:
+    parsed_texts = [ParsedText(text, options.negation) for text in texts]
+    return _compute_features(parsed_texts, [text.mark_uncertain_findings() for text in parsed_texts], options)
 
 
 class FeatureCache:
@@ -170,13 +146,19 @@ class FeatureCache:
     def __init__(self, options: Options) -> None:
         self._options = options
         self._rows: dict[str, int] = {}
-        self._features = extract_features([], options)
+        self._features: Features = extract_features([], options)
 
     def extract_features(self, texts: Sequence[str], on_progress: ProgressCallback) -> Features:
         new_texts = [text for text in dict.fromkeys(texts) if text not in self._rows]
-        features = _concatenate_features(
-            [self._features, extract_features(new_texts, self._options, on_progress)]
-        )
+        chunks, start, character_count = [self._features], 0, 0
+        for stop, text in enumerate(new_texts, 1):
+            character_count += len(text) + 1
+            if character_count >= _CHUNK_CHARACTER_COUNT or stop == len(new_texts):
+                chunk = extract_features(new_texts[start:stop], self._options)
+                chunks.append(Features(chunk.terms, chunk.words, chunk.is_phrase_start, chunk.word_terms))
+                start, character_count = stop, 0
+                on_progress("extracting features", stop, len(new_texts))
+        features = _concatenate_features(chunks)
         rows = self._rows | {text: row for row, text in enumerate(new_texts, self._features.terms.row_count)}
         self._features = features.select_rows(np.array([rows[text] for text in texts], np.intp))
         self._rows = {text: row for row, text in enumerate(texts)}
@@ -184,20 +166,18 @@ class FeatureCache:
 
 
 def _concatenate_features(chunks: Sequence[Features]) -> Features:
-    return Features(
-        _concatenate_rows([chunk.terms for chunk in chunks]),
-        _concatenate_rows([chunk.words for chunk in chunks]),
-        np.concatenate([np.zeros(0, bool), *(chunk.is_phrase_start for chunk in chunks)]),
-        np.concatenate([np.zeros((0, 2), np.uint32), *(chunk.word_terms for chunk in chunks)]),
+    terms, words = (
+        HashRows(
+            np.concatenate([p.hashes for p in parts]),
+            compute_offsets(np.concatenate([p.lengths for p in parts])),
+        )
+        for parts in ([chunk.terms for chunk in chunks], [chunk.words for chunk in chunks])
     )
-
-
-def _concatenate_rows(parts: Sequence[HashRows]) -> HashRows:
-    if len(parts) == 1:
-        return parts[0]
-    return HashRows(
-        np.concatenate([np.zeros(0, np.uint32), *(part.hashes for part in parts)]),
-        compute_offsets(np.concatenate([np.zeros(0, np.intp), *(part.lengths for part in parts)])),
+    return Features(
+        terms,
+        words,
+        np.concatenate([chunk.is_phrase_start for chunk in chunks]),
+        np.concatenate([chunk.word_terms for chunk in chunks]),
     )
 
 
@@ -208,198 +188,82 @@ def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
     return mixed ^ (mixed >> np.uint32(16))
 
 
-def _create_slash_test(content: bytes) -> Callable[[int], bool]:
-    """A slash without spaces is no token. Few notes need the tokens' offsets, so they are found lazily."""
-    list_offsets = functools.cache(lambda: [match.start() for match in _TOKEN_PATTERN.finditer(content)])
-    return lambda index: content.endswith(b"/", 0, list_offsets()[index])
+def _encode_token(token: bytes) -> bytes:
+    kind = _KINDS.get(token[0], _WORD)
+    value = float(token) if kind == _NUMBER else 0.0
+    return struct.pack("=IIQd", zlib.crc32(token), zlib.crc32(token[:_STEM_LENGTH]), kind, value)
 
 
-def _create_chunk_slash_test(contents: Sequence[bytes], tokens: Sequence[bytes]) -> Callable[[int], bool]:
-    list_starts = functools.cache(lambda: list(compress(count(), map(_SEPARATOR.__eq__, tokens))))
-    get_note_test = functools.cache(lambda row: _create_slash_test(contents[row]))
-
-    def is_after_slash(index: int) -> bool:
-        row = bisect_right(list_starts(), index) - 1
-        return get_note_test(row)(index - list_starts()[row])
-
-    return is_after_slash
+_TOKEN_RECORDS: Final = WordCache(_encode_token)
 
 
-def _encode_text(text: str) -> bytes:
-    return _SEPARATOR + replace_symbols(text.casefold()).encode(errors="replace")
+def _read_tokens(tokens: Iterable[bytes]) -> NDArray[np.void]:
+    return np.frombuffer(b"".join(map(_TOKEN_RECORDS.__getitem__, tokens)), _TOKEN_RECORD)
 
 
-def _hash_tokens(tokens: Sequence[bytes]) -> Hashes:
-    return np.fromiter(map(zlib.crc32, tokens), np.uint32, len(tokens))
+def _hash_words(records: NDArray[np.void], is_negated: Hashes, options: Options) -> tuple[Hashes, Hashes]:
+    """Return the terms of the words, and those of their stems."""
+    words = combine_hashes(records["hash"], is_negated)
+    return words, combine_hashes(records["stem"], is_negated + np.uint32(2)) if options.stems else words
 
 
-@functools.lru_cache(4096)
-def hash_phrase(words: tuple[bytes, ...], options: Options) -> Hashes:
-    """Return the terms of `words`, both affirmed and negated."""
-    tokens = [_SEPARATOR, *words] * 2
-    polarities = np.array([AFFIRMED, NEGATED], np.uint8).repeat(len(words) + 1)
-    terms = _compute_features(tokens, _hash_tokens(tokens), polarities, options).terms.hashes
-    return terms.compress(terms != 0)
-
-
-def hash_words(words: Sequence[str]) -> Hashes:
-    """Return the term of each affirmed word."""
-    return combine_hashes(
-        _hash_tokens([word.encode(errors="replace") for word in words]), np.uint32(AFFIRMED)
-    )
-
-
-def hash_ambiguous_forms(word_terms: Hashes) -> Hashes:
-    """Return the further term that each affirmed word has where a negation may cover it."""
-    # This inverts `combine_hashes`, so that `Features` need not store each word's checksum.
-    mixed = (word_terms ^ (word_terms >> np.uint32(16))) * _INVERSE_MULTIPLIER
-    mixed ^= (mixed >> np.uint32(15)) ^ (mixed >> np.uint32(30))
-    return combine_hashes(mixed * _INVERSE_MULTIPLIER * _INVERSE_MULTIPLIER, _AMBIGUITY_SALT)
-
-
-def remove_negated_words(text: str) -> str:
-    """Return `text` in lower case, without its negated words and their cues."""
-    tokens = _TOKEN_PATTERN.findall(content := _encode_text(text))
-    cue_indices = [index for index, token in enumerate(tokens) if token in CUES]
-    polarities = iter(compute_polarities(tokens, cue_indices, _create_slash_test(content)))
-    content = _TOKEN_PATTERN.sub(lambda match: b"" if next(polarities) == NEGATED else match[0], content)
-    return content.decode(errors="ignore")
-
-
-def _spell_reading(content: bytes, indices: set[int], is_denial: bool) -> str:
-    counter = count()
-
-    def spell_token(match: re.Match[bytes]) -> bytes:
-        if (index := next(counter)) not in indices:
-            return match[0]
-        prefix = b"" if index - 1 in indices else b". no " if is_denial else b". "
-        return prefix + match[0] + (b"" if index + 1 in indices else b".")
-
-    return _TOKEN_PATTERN.sub(spell_token, content).decode(errors="ignore")
+def hash_phrase(phrase: Sequence[bytes], options: Options) -> Hashes:
+    """Return the terms of the words of `phrase`, both affirmed and negated."""
+    words, stems = _hash_words(_read_tokens(phrase), np.array([[AFFIRMED], [NEGATED]], np.uint32), options)
+    return np.concatenate([words, stems, combine_hashes(stems[:, :-1], stems[:, 1:])], axis=None)
 
 
 def extract_other_readings(
-    notes: Sequence[Note], removal_neighbours: Sequence[str], is_trained_phrase: PhraseTest, options: Options
-) -> tuple[list[Reading], Features]:
-    """Return at most two readings of each note, and their features.
+    features: Features,
+    notes: Sequence[Note],
+    removal_neighbours: Sequence[str],
+    is_trained_phrase: PhraseTest,
+    options: Options,
+) -> tuple[list[Reading], ParsedFeatures | None]:
+    """Return at most two readings of each of the `notes` of `features`, and the readings' features.
 
     `removal_neighbours` has, for each note, the words beside which the filter removed something.
     """
-    readings, all_tokens, all_polarities = list[Reading](), list[bytes](), bytearray()
-    for row, (prose, categories) in enumerate(map(split_prose, notes if options.negation else ())):
-        # A category means what the training notes with the same spelling mean.
-        tokens = _TOKEN_PATTERN.findall(content := _encode_text(prose))
-        if not (trigger_indices := list_trigger_indices(tokens, is_trained_phrase)):
+    assert isinstance(features, ParsedFeatures)
+    readings, texts = list[Reading](), list[ParsedText]()
+    for row, text in enumerate(features.texts):
+        if not text.cue_indices:
             continue
+        # A category means what the training notes with the same spelling mean.
+        (prose, categories), prose_text = split_prose(notes[row]), text
         if categories:
-            tokens = _TOKEN_PATTERN.findall(content := _encode_text(prose + categories))
-        is_after_slash = _create_slash_test(content)
-        cue_indices = [index for index, token in enumerate(tokens) if token in CUES]
-        polarities = compute_polarities(tokens, cue_indices, is_after_slash)
-        neighbours = set(_TOKEN_PATTERN.findall(_encode_text(removal_neighbours[row])))
-        scopes = NoteScopes(tokens, polarities, is_after_slash, neighbours, is_trained_phrase)
-        uncertain_indices = sorted(set(scopes.find_uncertain_indices(trigger_indices)))
-        for is_denial in (False, True):
-            if indices := [i for i in uncertain_indices if (polarities[i] != NEGATED) == is_denial]:
-                words = [tokens[index].decode(errors="replace") for index in indices]
-                readings.append(
-                    Reading(row, words, is_denial, _spell_reading(content, set(indices), is_denial))
-                )
-                all_polarities += polarities
-                for index in indices:
-                    # An ambiguous word keeps its term, which holds what the labels say about the form.
-                    all_polarities[len(all_tokens) + index] ^= NEGATED
-                all_tokens += tokens
-    if not readings:
-        return [], _concatenate_features([])
-    polarity_array = np.frombuffer(all_polarities, np.uint8)
-    return readings, _compute_features(all_tokens, _hash_tokens(all_tokens), polarity_array, options)
-
-
-def _mark_uncertain_findings(
-    tokens: list[bytes],
-    hashes: Hashes,
-    cue_indices: Sequence[int],
-    polarities: bytearray,
-    is_after_slash: Callable[[int], bool],
-) -> None:
-    """An ambiguous emergency term or symptom, as in `never had syncope`, counts as no trained report."""
-    is_affirmed = np.frombuffer(polarities, np.uint8) == AFFIRMED
-    is_searched = _SEARCHED_HASHES.take(_SEARCHED_HASHES.searchsorted(hashes), mode="clip") == hashes
-    positions = np.flatnonzero(is_searched & is_affirmed).tolist()
-    positions += [
-        index
-        for index in cue_indices
-        if tokens[index] in ANSWER_CUES and not any(map(is_word, tokens[index + 1 : index + 2]))
-    ]
-    if not positions:
-        return
-    offsets = np.append(np.flatnonzero(hashes == zlib.crc32(_SEPARATOR)), len(tokens))
-    for row in np.unique(np.searchsorted(offsets, positions, "right")).tolist():
-        start, stop = offsets[row - 1 : row + 1].tolist()
-        note_tokens = tokens[start:stop]
-        scopes = NoteScopes(
-            note_tokens,
-            polarities[start:stop],
-            functools.partial(lambda start, index: is_after_slash(start + index), start),
-            frozenset(),
-            _is_never_a_phrase,
-        )
-        for index in scopes.find_uncertain_indices(list_trigger_indices(note_tokens, _is_never_a_phrase)):
-            word = note_tokens[index]
-            if is_affirmed[start + index] and (word in _EMERGENCY_WORDS or is_symptom(word)):
-                polarities[start + index] = AMBIGUOUS
-
-
-def _is_never_a_phrase(first: bytes, second: bytes) -> bool:
-    """Features must not depend on the weights."""
-    return False
-
-
-def _extract_chunk(texts: Sequence[str], options: Options) -> Features:
-    contents = list(map(_encode_text, texts))
-    tokens = _TOKEN_PATTERN.findall(b"".join(contents))
-    hashes = _hash_tokens(tokens)
-    polarities = np.zeros(len(tokens), np.uint8)
-    if options.negation:
-        is_cue = _CUE_HASHES.take(np.searchsorted(_CUE_HASHES, hashes), mode="clip") == hashes
-        cue_indices = np.flatnonzero(is_cue).tolist()
-        is_after_slash = _create_chunk_slash_test(contents, tokens)
-        flags = compute_polarities(tokens, cue_indices, is_after_slash)
-        _mark_uncertain_findings(tokens, hashes, cue_indices, flags, is_after_slash)
-        polarities = np.frombuffer(flags, np.uint8)
-    return _compute_features(tokens, hashes, polarities, options)
+            prose_text, text = ParsedText(prose), ParsedText(prose + categories)
+        for reading in text.find_other_readings(row, prose_text, removal_neighbours[row], is_trained_phrase):
+            readings.append(reading)
+            texts.append(text)
+    return readings, _compute_features(texts, [r.polarities for r in readings], options) if readings else None
 
 
 def _compute_features(
-    tokens: list[bytes], hashes: Hashes, polarities: NDArray[np.uint8], options: Options
-) -> Features:
-    kinds = _KINDS[np.frombuffer(bytes([token[0] for token in tokens]), np.uint8)]
-    if not (is_kept := kinds != _SIGN).all():
-        tokens = list(compress(tokens, is_kept.tolist()))
-        hashes, kinds, polarities = hashes[is_kept], kinds[is_kept], polarities[is_kept]
-    positions = np.arange(len(tokens))
-    is_start, is_negated = kinds == _START, polarities & NEGATED != 0
+    texts: Sequence[ParsedText], text_polarities: Sequence[bytearray], options: Options
+) -> ParsedFeatures:
+    tokens = list(chain.from_iterable([text.tokens for text in texts]))
+    records = _read_tokens(tokens)
+    records = records.take(token_indices := np.flatnonzero(records["kind"] != _SIGN))
+    hashes, kinds = records["hash"].copy(), records["kind"].astype(np.uint8)
+    polarities = np.frombuffer(b"".join(text_polarities), np.uint8)[token_indices]
+    positions = np.arange(len(hashes))
+    is_start = kinds == _START
     is_word = kinds == _WORD if options.numbers else kinds <= _NUMBER
 
     # One row per token, with zero in the columns that do not apply to it.
-    terms = np.zeros((len(tokens), len(_BIN_WIDTHS) + 1), np.uint32)
-    words = combine_hashes(hashes, is_negated.astype(np.uint32))
+    terms = np.zeros((len(hashes), len(_BIN_WIDTHS) + 1), np.uint32)
+    words, stems = _hash_words(records, (polarities & NEGATED).astype(np.uint32), options)
     terms[:, 0] = words * is_word
-    stems = words
     if options.stems:
-        prefixes = np.fromiter(
-            map(zlib.crc32, [token[:_STEM_LENGTH] for token in tokens]), np.uint32, len(tokens)
-        )
-        stems = combine_hashes(prefixes, is_negated + np.uint32(2))
         terms[:, 2] = stems * is_word
     if options.bigrams:
         terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
-    if options.negation:
-        terms[:, 3] = combine_hashes(hashes, _AMBIGUITY_SALT) * (is_word & (polarities & AMBIGUOUS != 0))
+    ambiguous_terms = combine_hashes(hashes, _AMBIGUITY_SALT)
+    terms[:, 3] = ambiguous_terms * (is_word & (polarities & AMBIGUOUS != 0))
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
-        values = np.array([float(tokens[row]) for row in rows.tolist()])
+        values = records["value"][rows]
         bins = (np.log1p(values)[:, None] / _BIN_WIDTHS + _BIN_OFFSETS).astype(np.uint32)
         bins = bins * np.uint32(len(_BIN_WIDTHS)) + np.arange(len(_BIN_WIDTHS), dtype=np.uint32)
         # The distance to the preceding word separates the two values of "BP 120/80".
@@ -407,16 +271,25 @@ def _compute_features(
         contexts = combine_hashes(hashes[previous], (rows - previous + 1).astype(np.uint32))
         terms[rows, :-1] = combine_hashes(contexts[:, None], bins)
         # The following word is often a unit, as in "3 days".
-        following = np.minimum(rows + 1, len(tokens) - 1)
-        terms[rows, -1] = combine_hashes(~hashes[following], bins[:, -1]) * is_word[following]
+        terms[rows, -1] = combine_hashes(~hashes[rows + 1], bins[:, -1]) * is_word[rows + 1]
 
     is_term = terms != 0
     is_term[:, 0] |= is_start
     gate_rows = np.flatnonzero(is_word | is_start)
-    gate_words = (combine_hashes(hashes[gate_rows], np.uint32(0)) | np.uint32(1)) * is_word[gate_rows]
+    gate_words = (combine_hashes(hashes[gate_rows], np.uint32(AFFIRMED)) | np.uint32(1)) * is_word[gate_rows]
     is_phrase_start = np.diff(np.cumsum(kinds >= _PUNCTUATION)[gate_rows], prepend=0) > 0
     word_terms = np.stack([words[gate_rows], stems[gate_rows]], axis=1)
-    return Features(_split_rows(terms[is_term]), _split_rows(gate_words), is_phrase_start, word_terms)
+    return ParsedFeatures(
+        _split_rows(terms[is_term]),
+        _split_rows(gate_words),
+        is_phrase_start,
+        word_terms,
+        texts,
+        tokens,
+        token_indices[gate_rows],
+        polarities[gate_rows],
+        ambiguous_terms[gate_rows],
+    )
 
 
 def _split_rows(hashes: Hashes) -> HashRows:

@@ -70,7 +70,7 @@ class _Scale:
         *self._hashes, self.empty_hash = _hash_terms(b"column", index * (len(bounds) + 1), len(bounds) + 1)
         quantity = self.quantity if state in (REFITTING, FITTED) else None
         self._low, self._high = (quantity.low_thresholds, quantity.high_thresholds) if quantity else ((), ())
-        self._critical = quantity.critical_thresholds if quantity else (-np.inf, np.inf)
+        self.is_critical = quantity.is_critical if quantity else lambda _: False
         self._low_hashes = _hash_terms(b"low", index << 8, len(self._low))
         self._high_hashes = _hash_terms(b"high", index << 8, len(self._high))
         # A threshold replaces a quantile in the abnormal range, and inherits the weights of its term.
@@ -90,9 +90,6 @@ class _Scale:
         """A number without a unit is in the network's."""
         assert cell.value is not None
         return self.unit.convert_to_base(cell.value) if self.quantity and not cell.unit else cell.value
-
-    def is_critical(self, value: float) -> bool:
-        return not self._critical[0] <= value < self._critical[1]
 
     def list_terms(self, value: float) -> list[int]:
         start = bisect_right(self._bounds, value, 0, MEDIAN_INDEX)

@@ -4,12 +4,13 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin import column_statistics, gate, layers
+from peermoe.model.builtin import column_statistics, gate, known_words, layers
+from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.label_order import sum_label_associations
 from peermoe.model.builtin.notes import Notes
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
-from peermoe.model.builtin.spec import Options
+from peermoe.model.builtin.spec import KNOWN_WORDS, Options
 from peermoe.model.builtin.two_note_rule import find_repeated_terms, select_terms
 from peermoe.model.protocol import Shapes, Tensors, Vector
 
@@ -27,6 +28,7 @@ BATCH_TENSORS: Final = frozenset(
         "cell_sums",
         "label_counts",
         "label_associations",
+        KNOWN_WORDS,
     )
 )
 _MIN_CONSTANT_NOTE_COUNT: Final = 15
@@ -47,6 +49,7 @@ def get_update_shapes(shared: Tensors) -> Shapes:
         names.append("word_vectors")
     else:
         shapes["linear"] = shared["linear"].shape
+        shapes |= {KNOWN_WORDS: (known_words.PART_LENGTH,)} if KNOWN_WORDS in shared else {}
     if update_count < GATE_UPDATE_COUNT:
         shapes |= {"label_counts": (label_count,), "label_associations": (label_count, label_count)}
     if 0 < update_count < GATE_UPDATE_COUNT:
@@ -79,6 +82,12 @@ def build_update(
     }
     if "linear" in shapes:
         tensors["linear"] = delta
+    if KNOWN_WORDS in shapes:
+        positions = notes.features.words.locate_rows(rows)[0][is_word_shared]
+        is_frequent = FamiliarityTest(shared, options).find_frequent_words(
+            notes.features.word_terms[positions]
+        )
+        tensors[KNOWN_WORDS] = known_words.mark_words(words.hashes[is_frequent], shared)
     if "word_vectors" in shapes:
         phrases = HashRows(
             notes.features.is_phrase_start.cumsum(dtype=np.uint32), notes.features.words.offsets

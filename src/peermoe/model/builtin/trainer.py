@@ -1,6 +1,7 @@
 """One clinic's side of the built-in model."""
 
 import copy
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Final, NamedTuple
@@ -14,7 +15,7 @@ from peermoe.errors import InputError
 from peermoe.model.basis import Basis
 from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
 from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import FeatureCache, Indices, Reading, extract_other_readings
+from peermoe.model.builtin.features import FeatureCache, Indices, extract_other_readings
 from peermoe.model.builtin.label_order import (
     compute_scaled_basis,
     is_ordered,
@@ -52,6 +53,7 @@ from peermoe.model.protocol import (
 from peermoe.model.repeated_notes import compute_once
 from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
 from peermoe.progress import ProgressCallback, ignore_progress
+from peermoe.text.parsed_text import Reading
 
 # The weight, in merges, of a clinic whose labels look unrelated to its notes.
 _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
@@ -72,8 +74,8 @@ class _Solution(NamedTuple):
 
 
 class BuiltinTrainer(SamplingTrainer):
-    has_stateless_fit = True
     has_short_training = True
+    has_encoder = False
 
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec
@@ -254,9 +256,9 @@ class BuiltinTrainer(SamplingTrainer):
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
         batch = compute_once(texts, self._options, lambda: Texts(texts, self._columns, self._options))
         routed = batch.route_notes(shared, self._update_local_columns(shared))
-        if not (self._columns[1:] and shared["linear_frequencies"].any()):
+        if not (self._columns[1:] and (familiarity := self._get_familiarity(shared))):
             return routed
-        familiarity, ignored = self._get_familiarity(shared), dict(routed.ignored_cells)
+        ignored = dict(routed.ignored_cells)
         untrained_cells = {
             cell: f"{UNTRAINED_WORDS}: {cell.text}"
             for cell, quantiles in batch.measurements.list_cell_quantiles(shared)
@@ -293,13 +295,10 @@ class BuiltinTrainer(SamplingTrainer):
         # Every row has the bias term. Measurements without any text are a basis for an answer.
         is_measured, has_words = batch.is_measured, batch.features.words.lengths > 1
         is_empty = (batch.features.terms.lengths == 1) & ~is_measured
-        if shared["linear_frequencies"].any():
+        if familiarity := self._get_familiarity(shared):
             is_filtered = self._spec.vocabulary.is_closed if self._spec.vocabulary else True
-            reason, is_refused = (
-                UNFAMILIAR_TEXT,
-                self._get_familiarity(shared).detect_unfamiliar_texts(batch.features, is_filtered)
-                & (has_words | ~is_measured),
-            )
+            is_unfamiliar = familiarity.detect_unfamiliar_texts(batch.features, is_filtered)
+            reason, is_refused = UNFAMILIAR_TEXT, is_unfamiliar & (has_words | ~is_measured)
         else:
             # Without a shared update there is no gate, and only API contributions can have trained expert 0.
             is_untrained = np.abs(experts[GENERAL_EXPERT]["linear"]).max() <= 2 * INITIAL_SCALE
@@ -313,9 +312,9 @@ class BuiltinTrainer(SamplingTrainer):
         self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
     ) -> UntrainedWords:
         assert isinstance(batch, RoutedNotes)
-        if not (batch.terms.row_count and shared["linear_frequencies"].any()):
+        if not (familiarity := self._get_familiarity(shared)):
             return UntrainedWords()
-        return self._get_familiarity(shared).find_untrained_words(batch.features, texts)
+        return familiarity.find_untrained_words(batch.features, texts, self.has_encoder)
 
     def score_other_readings(
         self,
@@ -328,13 +327,12 @@ class BuiltinTrainer(SamplingTrainer):
     ) -> list[ScoredReading]:
         """`predict_readings` replaces this trainer's prediction, for a model that only reuses its rules."""
         assert isinstance(batch, RoutedNotes)
-        if not (batch.terms.row_count and shared["linear_frequencies"].any()):
+        if not (familiarity := self._get_familiarity(shared)):
             return []
-        familiarity = self._get_familiarity(shared)
         readings, features = extract_other_readings(
-            texts, removal_neighbours, familiarity.is_trained_phrase, self._options
+            batch.features, texts, removal_neighbours, familiarity.is_trained_phrase, self._options
         )
-        if not readings:
+        if not features:
             return []
         notes = Texts([texts[reading.row] for reading in readings], self._columns, self._options, features)
         routed = notes.route_notes(shared, self._update_local_columns(shared))
@@ -343,24 +341,21 @@ class BuiltinTrainer(SamplingTrainer):
             if predict_readings
             else self.predict_batch(self._route_readings(routed, readings, batch, shared), shared, experts)
         )
-        emergencies = familiarity.find_rare_emergencies(features).rows
+        emergencies = defaultdict[int, list[str]](list)
+        for index, term in familiarity.find_rare_emergencies(features):
+            emergencies[index].append(term)
         return [
-            ScoredReading(
-                reading.row,
-                reading.words,
-                reading.is_denial,
-                probabilities[index],
-                emergencies.get(index, ()),
-            )
-            for index, reading in enumerate(readings)
+            ScoredReading(reading, probabilities[i], emergencies[i]) for i, reading in enumerate(readings)
         ]
 
     def select_trained_words(self, words: Sequence[str], shared: Tensors) -> set[str]:
-        if not (words and shared["linear_frequencies"].any()):
-            return set()
-        return self._get_familiarity(shared).select_trained_words(words)
+        familiarity = self._get_familiarity(shared)
+        return familiarity.select_trained_words(words) if words and familiarity else set()
 
-    def _get_familiarity(self, shared: Tensors) -> FamiliarityTest:
+    def _get_familiarity(self, shared: Tensors) -> FamiliarityTest | None:
+        """Return None before the first shared update."""
+        if not shared["linear_frequencies"].any():
+            return None
         cached = self._familiarity
         if cached is None or cached[0] is not shared:
             is_acuity = bool(self._spec.list_urgent_indices())

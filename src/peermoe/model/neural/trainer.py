@@ -8,7 +8,7 @@ import numpy as np
 
 from peermoe.columns import Note, join_words
 from peermoe.errors import InputError
-from peermoe.model.builtin.features import FeatureCache, Indices, Reading
+from peermoe.model.builtin.features import FeatureCache, Indices
 from peermoe.model.builtin.label_order import compute_scaled_basis
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER, compute_layer_logits
 from peermoe.model.builtin.local_update import TrainingBatch, compute_prior_scale
@@ -16,7 +16,6 @@ from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.trainer import BuiltinTrainer, _Solution
 from peermoe.model.deltas import find_bases
-from peermoe.model.ignored import UntrainedWords
 from peermoe.model.neural import gate, personal_head
 from peermoe.model.neural.dense import (
     compute_dense_deltas,
@@ -37,13 +36,13 @@ from peermoe.model.protocol import (
     Change,
     ExpertLoader,
     ModelSpec,
-    RoutedBatch,
     SharedUpdate,
     Tensors,
     Vector,
 )
 from peermoe.model.sampling import NoteSample
 from peermoe.progress import ProgressCallback
+from peermoe.text.parsed_text import Reading
 
 # For each expert and round. The step's time and memory grow with it.
 _MAX_DENSE_NOTE_COUNT: Final = 192
@@ -68,6 +67,7 @@ def _iterate_readers(routes: Indices) -> Iterator[tuple[int, int, Indices]]:
 
 class NeuralTrainer(BuiltinTrainer):
     _notes: NeuralNotes
+    has_encoder = True
     # Encoding a part takes 3 s, or 15 s with long notes.
     urgent_part_count = 1
 
@@ -131,15 +131,6 @@ class NeuralTrainer(BuiltinTrainer):
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
         embeddings = self._embedder.embed_requests(list(map(join_words, texts)))
         return route_embedded_notes(super().route_texts(texts, shared), embeddings, shared)
-
-    def find_untrained_words(
-        self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
-    ) -> UntrainedWords:
-        """The pretrained encoder reads every word, but only training shows that one is an emergency."""
-        assert isinstance(batch, RoutedNotes)
-        if not (batch.terms.row_count and shared["linear_frequencies"].any()):
-            return UntrainedWords()
-        return self._get_familiarity(shared).find_untrained_findings(batch.features, texts)
 
     def export_personal(self) -> Tensors:
         return {**super().export_personal(), **({} if self._head is None else {"head": self._head})}

@@ -9,12 +9,11 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.solver import solve_logistic
 from peermoe.model.builtin.spec import GENERAL_EXPERT
-from peermoe.model.neural.dense import DenseDesign
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.model.transformer import share
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT
+from peermoe.model.transformer.personal import normalise_features, solve_head
 
 COHORT_EXPERT: Final = 1
 
@@ -33,17 +32,10 @@ def compute_head_step(
     logits: Vector, features: Vector, labels: Indices, weights: Tensors, shared: Tensors
 ) -> dict[str, Vector]:
     """Return one clinic's proximal step. `logits` includes `weights`, and `features` is centred."""
-    scale = np.float32(1 / max(np.linalg.norm(features) / len(features) ** 0.5, 1e-3))
-    inputs = np.vstack([scale * features.T, np.ones(len(labels), np.float32)])
+    inputs, scale = normalise_features(features)
     prior = _PRIOR_PRECISION / max(float(shared["note_counts"][GENERAL_EXPERT]), len(labels))
     precision = np.float32(prior + _PROXIMAL_PRECISION)
     decay = -prior / precision * np.column_stack([weights[HEAD_WEIGHT] / scale, weights[HEAD_BIAS]])
-    step = decay + solve_logistic(
-        DenseDesign(inputs, np.eye(len(logits), dtype=np.float32)),
-        logits + decay @ inputs,
-        labels,
-        len(labels) * precision,
-        np.square(inputs).sum(axis=1) / np.float32(2 * len(logits)),
-        _ITERATION_COUNT,
-    )
+    logits = logits + decay @ inputs
+    step = decay + solve_head(inputs, logits, labels, len(labels) * precision, _ITERATION_COUNT)
     return {HEAD_WEIGHT: scale * step[:, :-1], HEAD_BIAS: step[:, -1]}

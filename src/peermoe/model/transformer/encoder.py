@@ -65,10 +65,11 @@ class _Runner:
         shared_tensors = {id(tensor): tensor for tensor in chain(model.parameters(), model.buffers())}
         self._model = copy.deepcopy(model, shared_tensors)
         self._returns_tuple = returns_tuple
-        self._active_layers = range(0)
+        self._active_layers, self._is_prediction = range(0), False
         self._states: Tensor | None = None
         self._factors: FactorPairs = {}
         layers = self._model.get_submodule(layers_path)
+        self._layer_count = len(list(layers.children()))
         for index, layer in enumerate(layers.children()):
             layer.forward = partial(self._run_layer, index, layer.forward)
         self._parameter_slots = {
@@ -93,7 +94,7 @@ class _Runner:
         operands: Sequence[Any] = inputs, module.weight, module.bias, *self._factors.get(name, ())
         if torch.is_autocast_enabled("cpu"):
             operands = [None if tensor is None else tensor.bfloat16() for tensor in operands]
-        return compute_linear(*operands)
+        return compute_linear(*operands, allows_float16=self._is_prediction)  # type: ignore[misc]
 
     def _set_parameters(self, parameters: Mapping[str, Any]) -> None:
         """The others become the pretrained ones. `functional_call` takes a tenth of a prediction's time."""
@@ -105,6 +106,8 @@ class _Runner:
     ) -> Tensor:
         """Return the output of the last of `layers`. `states` is the input of the first, unless that is 0."""
         self._active_layers, self._states, self._factors = layers, states, weights.factors
+        # Only a prediction runs both halves in one pass.
+        self._is_prediction = layers == range(self._layer_count)
         self._set_parameters(weights.parameters)
         with torch.autocast("cpu", torch.bfloat16, weights.uses_bfloat16, cache_enabled=False):
             output = self._model(input_ids=token_ids, attention_mask=mask)

@@ -33,7 +33,7 @@ class FeatureCache:
         self._entries: dict[str, _Entry] = {}
 
     def list_inexact_texts(self, texts: Sequence[str], general: Expert) -> list[str]:
-        version, entries = self._composer.get_version_number(general), self._entries
+        version, entries = self._composer.get_version(general).number, self._entries
         return [t for t in texts if t not in entries or entries[t].computed_version != version]
 
     @torch.no_grad()
@@ -41,13 +41,13 @@ class FeatureCache:
         if texts:
             weights = self._composer.compose_weights(general, None, self._uses_bfloat16)
             features = self._composer.encoder.compute_features(self._activations.load_states(texts), weights)
-            version = self._composer.get_version_number(general)
+            version = self._composer.get_version(general).number
             for text, row in zip(texts, features.numpy(), strict=True):
                 self._entries[text] = _Entry(row.copy(), version, version)
 
     def load_features(self, texts: Sequence[str], general: Expert) -> Vector:
         """Return an array of shape (notes, width). Those of `list_inexact_texts` are then estimates."""
-        version, entries = self._composer.get_version_number(general), self._entries
+        version, entries = self._composer.get_version(general).number, self._entries
         distinct = list(dict.fromkeys(texts))
         outdated = [t for t in distinct if t in entries and entries[t].estimated_version != version]
         if len(outdated) > 2 * _PROBE_NOTE_COUNT:

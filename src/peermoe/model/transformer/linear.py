@@ -6,12 +6,17 @@ import torch
 from torch import Tensor
 
 _HAS_ONEDNN: Final[bool] = torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
+_HAS_FBGEMM: Final = torch.backends.quantized.engine in ("x86", "fbgemm") and hasattr(
+    torch.ops.quantized, "linear_dynamic_fp16"
+)
 # oneDNN chooses a packed layout for this many tokens. It serves any number.
 _TYPICAL_TOKEN_COUNT: Final = 64
 
 
 def pack_matrix(matrix: Tensor) -> None:
-    """Attach a copy in oneDNN's layout, into which each product would otherwise convert `matrix`."""
+    """Attach copies in the kernels' layouts, into which each product would otherwise convert `matrix`."""
+    if _HAS_FBGEMM:
+        vars(matrix)["packed_float16"] = torch.ops.quantized.linear_prepack_fp16(matrix, None)
     if _HAS_ONEDNN:
         vars(matrix)["packed"] = torch.ops.mkldnn._reorder_linear_weight(matrix, _TYPICAL_TOKEN_COUNT)
 
@@ -30,15 +35,26 @@ def _add_product(outputs: Tensor, hidden: Tensor, factor: Tensor) -> None:
 
 
 def compute_linear(
-    inputs: Tensor, matrix: Tensor, bias: Tensor | None, left: Tensor | None = None, right: Any = None
+    inputs: Tensor,
+    matrix: Tensor,
+    bias: Tensor | None,
+    left: Tensor | None = None,
+    right: Any = None,
+    allows_float16: bool = False,
 ) -> Tensor:
     """Return `inputs @ (matrix + left @ right).T + bias`. `right` gets no gradient.
 
     The factors' first axis has one entry or, without gradients, one for each along that of `inputs`.
+    `allows_float16` rounds only `matrix`. A single note then reads half the bytes, and needs no kernel that
+    oneDNN generates for its token count.
     """
     if torch.is_grad_enabled():
         return _FactoredLinear.apply(inputs, matrix, bias, left, right)  # type: ignore[no-untyped-call,no-any-return]
-    outputs = _multiply_matrix(inputs, matrix, bias)
+    if allows_float16 and (packed := getattr(matrix, "packed_float16", None)) is not None:
+        outputs: Tensor = torch.ops.quantized.linear_dynamic_fp16.default(inputs, packed)
+        outputs = outputs if bias is None else outputs.add_(bias)
+    else:
+        outputs = _multiply_matrix(inputs, matrix, bias)
     if left is not None:
         _add_product(outputs, inputs.reshape(left.shape[0], -1, inputs.shape[-1]).bmm(right.mT), left.mT)
     return outputs

@@ -1,33 +1,41 @@
-"""A round's delta of the general expert, and of a routed one."""
+"""A round's gradient steps on the public coordinates of the general expert, and of a routed one."""
 
+from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+import torch
 
-from peermoe.model.basis import get_generation
+from peermoe.model.basis import Basis, get_generation
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
-from peermoe.model.deltas import find_bases
-from peermoe.model.factors import Coordinates
-from peermoe.model.protocol import Change, ModelSpec, Tensors, Vector
-from peermoe.model.transformer.cohort import compute_head_step
-from peermoe.model.transformer.fine_tuning import Examples, fine_tune_coordinates, project_expert
+from peermoe.model.deltas import expand_change, find_bases
+from peermoe.model.protocol import ModelSpec, Tensors, Vector
+from peermoe.model.transformer.encoder import LayerWeights, Windows
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, read_options
-from peermoe.model.transformer.weights import Expert, WeightComposer
+from peermoe.model.transformer.weights import Expert, WeightComposer, read_change
 
-Delta = dict[str, Change]
-
-# The learning rate falls linearly between these counts of shared updates, to this share. The count starts
-# again when the network's notes have grown fourfold, and falls back when they have a new topic.
-_ANNEALING_UPDATE_COUNTS: Final = (20, 40)
-_FINAL_RATE_SHARE: Final = 0.1
-# A merge of four or more contributions doubles their mean.
-_MERGE_SCALE: Final = 2
+_BATCH_LENGTH: Final = 16
+# Multiples of the learning rate. The coordinates' is for a basis with rows of unit length.
+_COORDINATE_RATE: Final = 25.0
+_HEAD_RATE: Final = 3.5
 _MOMENTUM: Final = 0.8
 # A routed expert's share of the learning rate, and the share of its change that each contribution removes.
 # What several clinics' gradients do not keep confirming therefore returns to zero.
 _ROUTED_RATE_SHARE: Final = 0.15
 _ROUTED_DECAY: Final = np.float32(0.1)
+
+
+class Examples(NamedTuple):
+    states: Sequence[Windows]
+    labels: Indices
+    # The weights of the centred features, of shape (labels, width).
+    head: Vector
+    # The part of the logits that the encoder does not compute, of shape (labels, notes).
+    offsets: Vector
+    feature_mean: Vector
+    # It orders the batches.
+    generator: np.random.Generator
 
 
 class _Velocity(NamedTuple):
@@ -44,81 +52,79 @@ class _Velocity(NamedTuple):
 
 class LocalTraining:
     def __init__(self, spec: ModelSpec, composer: WeightComposer, uses_bfloat16: bool) -> None:
-        self._spec = spec
-        self._options = read_options(spec)
-        self._composer = composer
-        self._uses_bfloat16 = uses_bfloat16
+        self._spec, self._composer, self._uses_bfloat16 = spec, composer, uses_bfloat16
+        self._learning_rate = read_options(spec).learning_rate
         self._velocity: _Velocity | None = None
 
     def train_general(
-        self,
-        round_number: int,
-        shared: Tensors,
-        general: Expert,
-        examples: Examples,
-        generator: np.random.Generator,
-    ) -> Delta:
+        self, round_number: int, shared: Tensors, general: Expert, examples: Examples, rate_share: float
+    ) -> Tensors:
         """Nesterov momentum without state in the merge: the authors' velocities add up to the network's.
 
         A velocity has only its author's own steps, so no other contribution is applied again.
         """
         bases = find_bases(self._spec, GENERAL_EXPERT, general)
-        changes = fine_tune_coordinates(
-            self._composer.encoder,
-            self._composer.compose_weights(general, None, self._uses_bfloat16),
-            bases,
-            {name: np.zeros_like(values) for name, values in project_expert(general, bases).items()},
-            examples,
-            self._options.learning_rate * _compute_rate_share(shared),
-            generator,
-        )
+        start = {
+            name: np.zeros(bases[name].coordinate_shape if name in bases else general[name].shape, np.float32)
+            for name in (*self._composer.encoder.parameters, HEAD_WEIGHT, HEAD_BIAS)
+        }
+        weights = self._composer.compose_weights(general, None, self._uses_bfloat16)
+        changes = self._fine_tune(weights, bases, start, examples, rate_share)
         velocity = _Velocity(round_number, float(shared["update_count"][0]), get_generation(general), changes)
         if (previous := self._velocity) and previous.precedes_velocity(velocity):
             values: Tensors = {name: _MOMENTUM * previous.values[name] + changes[name] for name in changes}
             velocity = velocity._replace(values=values)
-        self._velocity, values = velocity, velocity.values
-        return _create_delta({name: changes[name] + _MOMENTUM * values[name] for name in changes})
+        self._velocity = velocity
+        return {name: changes[name] + _MOMENTUM * velocity.values[name] for name in changes}
 
-    def train_routed(
-        self,
-        expert: int,
-        general: Expert,
-        routed: Expert,
-        examples: Examples,
-        generator: np.random.Generator,
-    ) -> Delta:
+    def train_routed(self, expert: int, general: Expert, routed: Expert, examples: Examples) -> Tensors:
         """`examples` has the whole model's head and offsets, so the expert fits what the others leave."""
-        bases = find_bases(self._spec, expert, routed)
-        coordinates = project_expert(routed, bases)
-        names = *self._composer.encoder.matrix_names, HEAD_WEIGHT, HEAD_BIAS
-        start = {name: np.multiply(coordinates[name], -_ROUTED_DECAY, dtype=np.float32) for name in names}
-        changes = fine_tune_coordinates(
-            self._composer.encoder,
-            self._composer.compose_weights(general, routed, self._uses_bfloat16),
-            bases,
-            start,
-            examples,
-            self._options.learning_rate * _ROUTED_RATE_SHARE,
-            generator,
-        )
-        return _create_delta({name: start[name] + changes[name] for name in start})
+        bases, start = find_bases(self._spec, expert, routed), {}
+        for name in (*self._composer.encoder.matrix_names, HEAD_WEIGHT, HEAD_BIAS):
+            change = read_change(routed[name])
+            coordinates = bases[name].project_matrix(change) if name in bases else expand_change(change, None)
+            start[name] = -_ROUTED_DECAY * coordinates
+        weights = self._composer.compose_weights(general, routed, self._uses_bfloat16)
+        return self._fine_tune(weights, bases, start, examples, _ROUTED_RATE_SHARE)
 
-    def train_cohort(
-        self, logits: Vector, features: Vector, labels: Indices, weights: Expert, shared: Tensors
-    ) -> Delta:
-        step, rate = (
-            compute_head_step(logits, features, labels, weights, shared),
-            _compute_rate_share(shared) ** 0.5,
-        )
-        return _create_delta({name: values * np.float32(rate) for name, values in step.items()})
+    def _fine_tune(
+        self,
+        weights: LayerWeights,
+        bases: Mapping[str, Basis],
+        start: Tensors,
+        examples: Examples,
+        rate_share: float,
+    ) -> Tensors:
+        """Make one pass with a new Adam optimiser, and return the change of `weights` and `examples.head`.
 
-
-def _create_delta(step: Tensors) -> Delta:
-    """It lacks the tensors of rank 0."""
-    return {
-        name: Coordinates(np.divide(values, _MERGE_SCALE, dtype=np.float32)) for name, values in step.items()
-    }
-
-
-def _compute_rate_share(shared: Tensors) -> float:
-    return float(np.interp(shared["update_count"][0], _ANNEALING_UPDATE_COUNTS, (1, _FINAL_RATE_SHARE)))
+        The change begins as `start`, and only its tensors are trained.
+        """
+        changes = {name: torch.tensor(values, requires_grad=True) for name, values in start.items()}
+        rates = dict.fromkeys(changes, 1.0) | dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), _HEAD_RATE)
+        rates |= {name: _COORDINATE_RATE * (item.rank / item.shape[1]) ** 0.5 for name, item in bases.items()}
+        rate = self._learning_rate * rate_share
+        groups = [{"params": changes[name], "lr": rate * rates[name]} for name in rates]
+        # Adam's own momentum would give the first of four batches seven times the weight of the last.
+        optimiser = torch.optim.Adam(groups, betas=(0.0, 0.999), fused=True)
+        matrices = {name: torch.from_numpy(basis.build_matrix()[None]) for name, basis in bases.items()}
+        vector_names = (changes.keys() & weights.parameters.keys()) - bases.keys()
+        # Notes of similar length share a batch, which saves a third of the time on padding.
+        order = np.argsort([sum(map(len, note)) for note in examples.states], kind="stable")
+        batches = np.array_split(order, max(1, round(len(order) / _BATCH_LENGTH)))
+        for rows in (batches[index] for index in examples.generator.permutation(len(batches))):
+            vectors = {name: weights.parameters[name] + changes[name] for name in vector_names}
+            factors = {name: (changes[name][None], matrix) for name, matrix in matrices.items()}
+            for name, (left, right) in weights.factors.items():
+                trained = factors.get(name, (left[:, :, :0], right[:, :0]))
+                factors[name] = torch.cat([left, trained[0]], 2), torch.cat([right, trained[1]], 1)
+            features = self._composer.encoder.compute_features(
+                [examples.states[row] for row in rows],
+                LayerWeights({**weights.parameters, **vectors}, factors, weights.uses_bfloat16),
+            )
+            features = features - torch.tensor(examples.feature_mean)
+            logits = features @ (torch.tensor(examples.head) + changes[HEAD_WEIGHT]).T + changes[HEAD_BIAS]
+            logits = logits + torch.tensor(examples.offsets[:, rows].T)
+            optimiser.zero_grad()
+            torch.nn.functional.cross_entropy(logits, torch.tensor(examples.labels[rows])).backward()  # type: ignore[no-untyped-call]
+            optimiser.step()
+        return {name: tensor.detach().numpy() for name, tensor in changes.items()}

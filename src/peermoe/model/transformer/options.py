@@ -36,7 +36,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     max_training_note_count: builtin.Count = 64
     min_note_count: builtin.Count = 5
     personalise: bool = True
-    # Applies to training on processors with bfloat16 instructions. Predictions are always float32.
+    # Applies only to training, on processors with bfloat16 instructions.
     bfloat16: bool = True
 
     def create_input_options(self) -> builtin.Options:

@@ -49,6 +49,21 @@ def create_zero_parts(label_count: int, width: int) -> PersonalParts:
     )
 
 
+def solve_head(
+    inputs: Vector, logits: Vector, labels: Indices, precisions: Vector | np.float32, iteration_count: int
+) -> Vector:
+    """Return the weights, of shape (labels, inputs), that correct `logits`. `inputs` is (inputs, notes)."""
+    design = DenseDesign(inputs, np.eye(len(logits), dtype=np.float32))
+    curvatures = np.square(inputs).sum(axis=1) / np.float32(2 * len(logits))
+    return solve_logistic(design, logits, labels, precisions, curvatures, iteration_count)
+
+
+def normalise_features(features: Vector) -> tuple[Vector, np.float32]:
+    """Return a head's inputs, the last for its bias, and the scale that gives a mean squared length of 1."""
+    scale = np.float32(1 / max(np.linalg.norm(features) / len(features) ** 0.5, 1e-3))
+    return np.vstack([scale * features.T, np.ones(len(features), np.float32)]), scale
+
+
 def fit_bias(logits: Vector, labels: Indices) -> Vector:
     """Return the clinic's preference for each label, of shape (labels, 1).
 
@@ -91,17 +106,10 @@ def fit_parts(
     # The head's bias replaces it. With both, the prior would be too weak.
     offsets[GENERAL_EXPERT] = 0
     mean = features.mean(axis=0)
-    scale = np.float32(1 / max(np.linalg.norm(features - mean) / len(features) ** 0.5, 1e-3))
-    inputs = np.vstack([scale * (features - mean).T, np.ones(len(labels), np.float32)])
+    inputs, scale = normalise_features(features - mean)
     precisions = np.append(np.full(len(mean), _HEAD_PRECISION), _BIAS_PRECISION).astype(np.float32)
-    weights = solve_logistic(
-        DenseDesign(inputs, np.eye(len(logits), dtype=np.float32)),
-        personal.apply_offsets(logits, routes, offsets),
-        labels,
-        precisions,
-        np.square(inputs).sum(axis=1) / np.float32(2 * len(logits)),
-        _ITERATION_COUNT,
-    )
+    logits = personal.apply_offsets(logits, routes, offsets)
+    weights = solve_head(inputs, logits, labels, precisions, _ITERATION_COUNT)
     head = scale * weights[:, :-1]
     offsets[GENERAL_EXPERT] = weights[:, -1] - head @ mean
     return PersonalParts(offsets, head)

@@ -13,8 +13,7 @@ from numpy.typing import NDArray
 from peermoe.columns import Note, join_words
 from peermoe.errors import InputError
 from peermoe.model.builtin import gate
-from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import Indices, Reading, remove_negated_words
+from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.label_order import compute_scaled_basis, is_ordered
 from peermoe.model.builtin.measurements import IgnoredCells
 from peermoe.model.builtin.notes import Notes, RoutedNotes, count_routes
@@ -23,9 +22,11 @@ from peermoe.model.builtin.solver import compute_losses, compute_probabilities, 
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.statistics import build_update, detect_uninformative_labels
 from peermoe.model.builtin.trainer import BuiltinTrainer
+from peermoe.model.factors import Coordinates
 from peermoe.model.ignored import ScoredReading, UntrainedWords
 from peermoe.model.prediction import UNTRAINED_MODEL
 from peermoe.model.protocol import (
+    Change,
     ExpertLoader,
     ExpertUpdate,
     HeldOutScore,
@@ -39,15 +40,15 @@ from peermoe.model.protocol import (
 from peermoe.model.sampling import NoteSample, SamplingTrainer, draw_sample
 from peermoe.model.transformer import denials, forward, initial_head, personal
 from peermoe.model.transformer.activations import ActivationCache
-from peermoe.model.transformer.cohort import COHORT_EXPERT, list_common_experts
-from peermoe.model.transformer.encoder import Windows, has_bfloat16_instructions
+from peermoe.model.transformer.cohort import COHORT_EXPERT, compute_head_step, list_common_experts
+from peermoe.model.transformer.encoder import has_bfloat16_instructions
 from peermoe.model.transformer.features import FeatureCache
-from peermoe.model.transformer.fine_tuning import Examples
-from peermoe.model.transformer.local_update import LocalTraining
+from peermoe.model.transformer.local_update import Examples, LocalTraining
 from peermoe.model.transformer.options import HEAD_WEIGHT, TERM_WEIGHTS, read_options
 from peermoe.model.transformer.terms import compute_term_delta, create_design
 from peermoe.model.transformer.weights import Expert, WeightComposer
 from peermoe.progress import ProgressCallback, ignore_progress
+from peermoe.text.parsed_text import Reading, remove_negated_words
 
 # The general expert makes a pass over a clinic's notes in this many rounds, unless they are very few or many.
 _ROUNDS_PER_PASS: Final = 8
@@ -61,6 +62,12 @@ _MAX_SCORED_NOTE_COUNT: Final = 100
 _MAX_TERM_NOTE_COUNT: Final = 1024
 # The encoder's time grows with the length of the notes, so it gets fewer of those above this mean.
 _MAX_MEAN_CHARACTER_COUNT: Final = 150
+# The learning rate falls linearly between these counts of shared updates, to this share. The count starts
+# again when the network's notes have grown fourfold, and falls back when they have a new topic.
+_ANNEALING_UPDATE_COUNTS: Final = (20, 40)
+_FINAL_RATE_SHARE: Final = 0.1
+# A merge of four or more contributions doubles their mean.
+_MERGE_SCALE: Final = np.float32(2)
 # The weight, in merges, of a clinic whose labels look unrelated to its notes.
 _UNINFORMATIVE_LABEL_WEIGHT: Final = 0.03
 # A clinic's bias recurs in each topic's signature, and would outweigh the practices. Without any of it, the
@@ -103,6 +110,14 @@ class TransformerBatch:
         return self.routed.ignored_cells
 
 
+def _count_examples(selected: Mapping[int, Indices], term_rows: Indices) -> dict[int, int]:
+    """The limit on a large clinic's time does not lower its weight."""
+    return {
+        expert: max(len(rows), len(term_rows) // _ROUNDS_PER_PASS * (expert == GENERAL_EXPERT))
+        for expert, rows in selected.items()
+    }
+
+
 def _split_texts(texts: Sequence[str]) -> list[Sequence[str]]:
     """Texts of similar length share a step, and so need little padding."""
     ordered, length = sorted(texts, key=len), _PRECOMPUTATION_STEP_LENGTH
@@ -119,6 +134,7 @@ class TransformerTrainer(SamplingTrainer):
         # It parses, routes and checks notes as in the other shipped models. Only a blend trains it.
         builtin_spec = msgspec.structs.replace(spec, experts_per_round=1 + options.routed_experts_per_round)
         self._builtin = BuiltinTrainer(builtin_spec, clinic, self._input_options)
+        self._builtin.has_encoder = True
         self._uses_bfloat16 = options.bfloat16 and has_bfloat16_instructions()
         self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
         self._features = FeatureCache(composer, self._activations, self._uses_bfloat16)
@@ -126,7 +142,6 @@ class TransformerTrainer(SamplingTrainer):
         self.has_provisional_fit = False
         self._training = LocalTraining(spec, composer, self._uses_bfloat16)
         self._personal = personal.create_zero_parts(*spec.expert_shapes[HEAD_WEIGHT])
-        self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         # As at the last `personalise_model`, for `score_expert`.
         self._common_experts: dict[int, Expert] = {}
         self.batch_length = _MAX_TERM_NOTE_COUNT
@@ -175,9 +190,6 @@ class TransformerTrainer(SamplingTrainer):
 
     def list_incompatible_columns(self, shared: Tensors) -> list[str]:
         return self._builtin.list_incompatible_columns(shared)
-
-    def _load_states(self, notes: TrainingNotes, rows: Indices) -> list[Windows]:
-        return self._activations.load_states(notes.select_texts(rows))
 
     def _create_generator(self, *key: object) -> np.random.Generator:
         return create_generator(self._spec.seed, self._clinic, *key)
@@ -230,7 +242,7 @@ class TransformerTrainer(SamplingTrainer):
         if self._options.routed_experts_per_round and shared[initial_head.FEATURE_MEAN].any():
             experts.add(COHORT_EXPERT)
         selected = self._list_rows(round_number, shared, sorted(experts))
-        return {expert: len(rows) for expert, rows in selected.items()}
+        return _count_examples(selected, self._select_term_rows(round_number, shared))
 
     def _list_rows(self, round_number: int, shared: Tensors, experts: Iterable[int]) -> dict[int, Indices]:
         selected = {
@@ -247,39 +259,38 @@ class TransformerTrainer(SamplingTrainer):
             return
         general, routed_notes = load_expert(GENERAL_EXPERT), notes.parsed.get_routed(shared)
         term_rows = self._select_term_rows(round_number, shared)
+        counts = _count_examples(selected, term_rows)
         term_design = create_design(routed_notes, term_rows, shared)
         term_logits = term_design.multiply_weights(general[TERM_WEIGHTS])
         weight = (
             _UNINFORMATIVE_LABEL_WEIGHT if detect_uninformative_labels(term_logits, labels[term_rows]) else 1
         )
         bias = personal.fit_bias(term_logits, labels[term_rows])
-        feature_mean = shared[initial_head.FEATURE_MEAN]
+        rate = float(np.interp(shared["update_count"][0], _ANNEALING_UPDATE_COUNTS, (1, _FINAL_RATE_SHARE)))
+
+        def create_examples(expert: int, head: Vector, offsets: Vector) -> Examples:
+            rows, generator = selected[expert], self._create_generator(round_number, expert)
+            states = self._activations.load_states(notes.select_texts(rows))
+            return Examples(states, labels[rows], head, offsets, shared[initial_head.FEATURE_MEAN], generator)
+
         for expert, rows in selected.items():
-            generator, design = (
-                self._create_generator(round_number, expert),
-                create_design(routed_notes, rows, shared),
-            )
+            design, delta = create_design(routed_notes, rows, shared), dict[str, Change]()
             if expert == GENERAL_EXPERT:
-                head, offsets = forward.compose_encoder_head(design, shared, general)
-                examples = Examples(self._load_states(notes, rows), labels[rows], offsets, head, feature_mean)
-                delta = self._training.train_general(round_number, shared, general, examples, generator)
+                examples = create_examples(expert, *forward.compose_encoder_head(design, shared, general))
+                step = self._training.train_general(round_number, shared, general, examples, rate)
                 delta[TERM_WEIGHTS] = compute_term_delta(
                     term_design, labels[term_rows], general[TERM_WEIGHTS], shared
                 )
             elif expert in list_common_experts(shared):
                 logits, features = self._compute_training_logits(rows, shared, load_expert)
-                delta = self._training.train_cohort(
-                    logits + bias, features, labels[rows], load_expert(expert), shared
-                )
+                step = compute_head_step(logits + bias, features, labels[rows], load_expert(expert), shared)
+                step = {name: values * np.float32(rate**0.5) for name, values in step.items()}
             else:
                 head, offsets = forward.compose_head(design, shared, load_expert, expert)
-                examples = Examples(
-                    self._load_states(notes, rows), labels[rows], offsets + bias, head, feature_mean
-                )
-                delta = self._training.train_routed(expert, general, load_expert(expert), examples, generator)
-            # The limit on a large clinic's time does not lower its weight.
-            count = max(len(rows), len(term_rows) // _ROUNDS_PER_PASS * (expert == GENERAL_EXPERT))
-            yield ExpertUpdate(expert, delta, max(1, round(weight * count)))
+                examples = create_examples(expert, head, offsets + bias)
+                step = self._training.train_routed(expert, general, load_expert(expert), examples)
+            delta |= {name: Coordinates(values / _MERGE_SCALE) for name, values in step.items()}
+            yield ExpertUpdate(expert, delta, max(1, round(weight * counts[expert])))
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
@@ -365,16 +376,15 @@ class TransformerTrainer(SamplingTrainer):
         """Without an earlier `personalise_model`, no note is scored."""
         parsed, routes = self._notes.parsed, self._notes.parsed.get_routed(shared).routes
         rows = np.flatnonzero(parsed.is_held_out & ((routes == expert) | (expert == COHORT_EXPERT)))[::-1]
-        if not (
-            self._common_experts and len(rows := self._notes.limit_rows(rows, _MAX_SCORED_NOTE_COUNT, 1))
-        ):
+        rows = self._notes.limit_rows(rows, _MAX_SCORED_NOTE_COUNT, 1)
+        if not (self._common_experts and len(rows)):
             return HeldOutScore(0, 0.0)
-        experts = self._common_experts | {expert: weights}
+        experts, texts = self._common_experts | {expert: weights}, self._notes.select_texts(rows)
         routes = np.where(routes[rows] == expert, expert, GENERAL_EXPERT)
         if expert == COHORT_EXPERT:
-            features = self._features.load_features(self._notes.select_texts(rows), experts[GENERAL_EXPERT])
+            features = self._features.load_features(texts, experts[GENERAL_EXPERT])
         else:
-            states = self._load_states(self._notes, rows)
+            states = self._activations.load_states(texts)
             features = self._composer.compute_features(states, routes, experts, self._uses_bfloat16)
         features -= shared[initial_head.FEATURE_MEAN]
         design = create_design(parsed.get_routed(shared), rows, shared)
@@ -436,14 +446,8 @@ class TransformerTrainer(SamplingTrainer):
     def find_untrained_words(
         self, batch: RoutedBatch, texts: Sequence[Note], shared: Tensors
     ) -> UntrainedWords:
-        """The pretrained encoder reads every word, but only training shows that one is an emergency."""
         assert isinstance(batch, TransformerBatch)
-        if not (batch.texts and shared["linear_frequencies"].any()):
-            return UntrainedWords()
-        if (cached := self._familiarity) is None or cached[0] is not shared:
-            is_acuity = bool(self._spec.list_urgent_indices())
-            cached = self._familiarity = shared, FamiliarityTest(shared, self._input_options, is_acuity)
-        return cached[1].find_untrained_findings(batch.routed.features, texts)
+        return self._builtin.find_untrained_words(batch.routed, texts, shared)
 
     def score_other_readings(
         self,

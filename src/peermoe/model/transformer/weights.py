@@ -2,13 +2,15 @@
 
 import itertools
 import threading
-from collections import OrderedDict
+from collections import ChainMap
 from collections.abc import Mapping, Sequence
-from typing import Any, Final, NamedTuple
+from functools import cached_property
+from typing import Any, Final
 
 import numpy as np
 import torch
 from torch import Tensor
+from torch.nn.utils.rnn import pad_sequence
 
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
@@ -42,22 +44,40 @@ def _add_change(parameter: Tensor, change: Vector | Factors) -> Tensor:
 def _stack_factors(experts: Sequence[FactorPairs]) -> FactorPairs:
     """Zeros pad the factors to equal ranks."""
     stacked = {}
-    for name in {name for factors in experts for name in factors}:
-        pairs = {index: factors[name] for index, factors in enumerate(experts) if name in factors}
-        left, right = max(pairs.values(), key=lambda pair: pair[1].shape[1])
-        lefts, rights = (torch.zeros(len(experts), *factor.shape[1:]) for factor in (left, right))
-        for index, (left, right) in pairs.items():
-            lefts[index, :, : right.shape[1]], rights[index, : right.shape[1]] = left[0], right[0]
-        stacked[name] = lefts, rights
+    for name, (left, right) in ChainMap(*map(dict, experts)).items():
+        pairs = [factors.get(name, (left[:, :, :0], right[:, :0])) for factors in experts]
+        lefts = pad_sequence([pair[0][0].T for pair in pairs], batch_first=True)
+        stacked[name] = lefts.mT, pad_sequence([pair[1][0] for pair in pairs], batch_first=True)
     return stacked
 
 
-class _Version(NamedTuple):
-    # The reference keeps its `id` in use.
-    general: Expert
-    number: int
-    # With float32 (False) and with bfloat16 (True) matrices.
-    parameters: dict[bool, dict[str, Tensor]]
+class _Version:
+    """The upper layers' parameters with one version of the general expert."""
+
+    def __init__(self, encoder: Encoder, general: Expert, number: int) -> None:
+        # The reference keeps its `id` in use.
+        self._general, self._matrix_names, self.number = general, encoder.matrix_names, number
+        self.float32 = {
+            n: _add_change(item, read_change(general[n])) for n, item in encoder.parameters.items()
+        }
+        for name in self._matrix_names:
+            pack_matrix(self.float32[name])
+
+    @cached_property
+    def bfloat16(self) -> dict[str, Tensor]:
+        return self.float32 | {name: self.float32[name].bfloat16() for name in self._matrix_names}
+
+    def compose_weights(self, routed: Expert | None, uses_bfloat16: bool) -> LayerWeights:
+        parameters, factors = dict(self.bfloat16 if uses_bfloat16 else self.float32), {}
+        for name, change in (
+            {name: read_change(routed[name]) for name in parameters}.items() if routed else ()
+        ):
+            if isinstance(change, Factors):
+                if len(change.right):
+                    factors[name] = torch.from_numpy(change.left[None]), torch.from_numpy(change.right[None])
+            elif change.any():
+                parameters[name] = _add_change(self.float32[name], change)
+        return LayerWeights(parameters, factors, uses_bfloat16)
 
 
 class WeightComposer:
@@ -66,48 +86,42 @@ class WeightComposer:
     def __init__(self, encoder: Encoder) -> None:
         self.encoder = encoder
         self._lock = threading.Lock()
-        self._versions: OrderedDict[int, _Version] = OrderedDict()
+        # The least recently used one is the first.
+        self._versions: dict[int, _Version] = {}
         self._numbers = itertools.count()
 
-    def get_version_number(self, general: Expert) -> int:
-        """Equal numbers mean equal weights, and a later version has a higher one."""
-        return self._get_version(general, False).number
+    def get_version(self, general: Expert) -> _Version:
+        """Versions with equal numbers have equal weights, and a later version has a higher number."""
+        with self._lock:
+            cached = self._versions.pop(id(general), None)
+            self._versions[id(general)] = cached or _Version(self.encoder, general, next(self._numbers))
+            self._versions = dict(list(self._versions.items())[-_CACHED_VERSION_COUNT:])
+            return self._versions[id(general)]
 
     def compose_weights(self, general: Expert, routed: Expert | None, uses_bfloat16: bool) -> LayerWeights:
-        parameters, factors = dict(self._get_version(general, uses_bfloat16).parameters[uses_bfloat16]), {}
-        for name in parameters if routed else ():
-            assert routed
-            change = read_change(routed[name])
-            if isinstance(change, Factors):
-                if len(change.right):
-                    factors[name] = torch.from_numpy(change.left[None]), torch.from_numpy(change.right[None])
-            elif change.any():
-                parameters[name] = _add_change(
-                    self._get_version(general, False).parameters[False][name], change
-                )
-        return LayerWeights(parameters, factors, uses_bfloat16)
+        return self.get_version(general).compose_weights(routed, uses_bfloat16)
 
     @torch.no_grad()
     def compute_features(
         self, states: Sequence[Windows], routes: Indices, experts: Mapping[int, Expert], uses_bfloat16: bool
     ) -> Vector:
         """Notes share batches whatever their routes, unless their routed expert has a dense change."""
-        general = experts[GENERAL_EXPERT]
+        # Other threads may evict it meanwhile. A second copy would split the batch, and so round differently.
+        version = self.get_version(experts[GENERAL_EXPERT])
+
+        def compose_route(expert: int) -> LayerWeights:
+            routed = None if expert == GENERAL_EXPERT else experts[expert]
+            return version.compose_weights(routed, uses_bfloat16)
+
         if (routes == routes[0]).all():
-            weights = self.compose_weights(general, experts[routes[0]] if routes[0] else None, uses_bfloat16)
-            return self.encoder.compute_features(states, weights).numpy()
-        base = self.compose_weights(general, None, uses_bfloat16)
-        features, factored = np.empty((len(routes), self.encoder.width), np.float32), {}
+            return self.encoder.compute_features(states, compose_route(routes[0])).numpy()
+        base, factored = compose_route(GENERAL_EXPERT), {}
+        features = np.empty((len(routes), self.encoder.width), np.float32)
         for expert in np.unique(routes).tolist():
-            weights = (
-                base
-                if expert == GENERAL_EXPERT
-                else self.compose_weights(general, experts[expert], uses_bfloat16)
-            )
+            weights, rows = compose_route(expert), np.flatnonzero(routes == expert)
             if all(weights.parameters[name] is tensor for name, tensor in base.parameters.items()):
                 factored[expert] = weights.factors
             else:
-                rows = np.flatnonzero(routes == expert)
                 features[rows] = self.encoder.compute_features(
                     [states[row] for row in rows.tolist()], weights
                 )
@@ -118,22 +132,3 @@ class WeightComposer:
                 [states[row] for row in rows.tolist()], weights, indices
             )
         return features
-
-    def _get_version(self, general: Expert, uses_bfloat16: bool) -> _Version:
-        with self._lock:
-            if id(general) not in self._versions:
-                pretrained = self.encoder.parameters
-                summed = {
-                    name: _add_change(pretrained[name], read_change(general[name])) for name in pretrained
-                }
-                for name in self.encoder.matrix_names:
-                    pack_matrix(summed[name])
-                self._versions[id(general)] = _Version(general, next(self._numbers), {False: summed})
-            self._versions.move_to_end(id(general))
-            if len(self._versions) > _CACHED_VERSION_COUNT:
-                self._versions.popitem(last=False)
-            variants = self._versions[id(general)].parameters
-            if uses_bfloat16 not in variants:
-                matrices = {name: variants[False][name].bfloat16() for name in self.encoder.matrix_names}
-                variants[True] = variants[False] | matrices
-            return self._versions[id(general)]

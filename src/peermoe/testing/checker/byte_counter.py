@@ -11,6 +11,10 @@ from urllib.parse import urlsplit
 from peermoe.errors import InputError
 from peermoe.testing.checker.client import Node
 
+_HOOKS = ("input", "output")
+# Returns the bytes of one coordinator, and those of all.
+ByteCounter = Callable[[Node], tuple[int, int]]
+
 
 def run_nft(*arguments: str, script: str | None = None) -> str:
     try:
@@ -25,32 +29,35 @@ def run_nft(*arguments: str, script: str | None = None) -> str:
 
 
 @contextmanager
-def open_byte_counter(*coordinators: Node) -> Iterator[Callable[[], int]]:
-    """Yield a function that returns the bytes from and to the coordinators' addresses, except their APIs."""
+def open_byte_counter(*coordinators: Node) -> Iterator[ByteCounter]:
+    """The counter has the bytes from and to the coordinators' addresses, except their APIs."""
     try:
-        nodes = {IPv4Address(node.address): node for node in coordinators}
+        addresses = [IPv4Address(node.address) for node in coordinators]
     except ValueError as error:
         raise InputError(f"--count-bytes needs the coordinator's IPv4 address: {error}") from error
-    table = f"peermoe_check_{os.getpid()}_{int(min(nodes))}_{len(coordinators)}"
-    rules = {"input": "", "output": ""}
-    for address, node in nodes.items():
+    table = f"peermoe_check_{os.getpid()}_{int(min(addresses))}"
+    lines = [f"add table ip {table}", f"add counter ip {table} total"]
+    # Priority 100 runs after the usual filter chains, so packets that a partition drops are not counted.
+    lines += [f"add chain ip {table} {hook} {{ type filter hook {hook} priority 100; }}" for hook in _HOOKS]
+    for index, node in enumerate(coordinators):
         api = urlsplit(node.api_url)
         api_port = api.port if api.hostname == node.address else 0  # no connection uses port 0
-        # A packet between two coordinators counts once, at its receiver.
-        others = "".join(f" ip daddr != {other}" for other in nodes if other != address)
-        rules["input"] += f" ip daddr {address} tcp dport != {api_port} counter name server;"
-        rules["output"] += f" ip saddr {address}{others} tcp sport != {api_port} counter name server;"
-    # Priority 100 runs after the usual filter chains, so packets that a partition drops are not counted.
-    chains = (
-        f"chain {hook} {{ type filter hook {hook} priority 100;{text} }}" for hook, text in rules.items()
-    )
-    run_nft("-f", "-", script="\n".join([f"table ip {table} {{", "counter server {}", *chains, "}"]))
+        # In the total, a packet between two coordinators counts once, at its receiver.
+        others = "".join(f" ip daddr != {other}" for other in addresses if other != addresses[index])
+        own = f"!= {api_port} counter name server{index}"
+        lines += [
+            f"add counter ip {table} server{index}",
+            f"add rule ip {table} input ip daddr {node.address} tcp dport {own} counter name total",
+            f"add rule ip {table} output ip saddr {node.address} tcp sport {own}{others} counter name total",
+        ]
+    run_nft("-f", "-", script="\n".join(lines))
 
-    def get_byte_count() -> int:
-        objects = json.loads(run_nft("--json", "list", "counter", "ip", table, "server"))["nftables"]
-        return sum(item["counter"]["bytes"] for item in objects if "counter" in item)
+    def count_bytes(node: Node) -> tuple[int, int]:
+        objects = json.loads(run_nft("--json", "list", "counters", "table", "ip", table))["nftables"]
+        counts = {item["counter"]["name"]: item["counter"]["bytes"] for item in objects if "counter" in item}
+        return counts[f"server{coordinators.index(node)}"], counts["total"]
 
     try:
-        yield get_byte_count
+        yield count_bytes
     finally:
         run_nft("delete", "table", "ip", table)

@@ -126,6 +126,7 @@ class LedgerModel:
             self._reject_record("ledger sequence_gap", f"follows record {previous_sequence}")
         if record["type"] != "version_rolled_back":
             self._is_converting = record["type"] == "model_replaced" and not record["release"]
+        retired_ids = record.get("retired_contributions", ())
         match record["type"]:
             case "network_created":
                 self._create_network(record)
@@ -147,8 +148,7 @@ class LedgerModel:
                 self._reject_record("P1 remainder_lost", f"drops the blob {record['digest']}")
             case "contribution_lost":
                 self._reject_record("P1 contribution_lost", f"retires {record['contribution_id']}")
-                self.unmerged.pop(record["contribution_id"], None)
-                self._release_claim(record["contribution_id"])
+                retired_ids = [record["contribution_id"]]
             case "epoch_started":
                 self._start_epoch(record.get("protocol_version") or 0)
             case "lineage_split":
@@ -168,7 +168,7 @@ class LedgerModel:
                 self.open_round, self._round = record, record["round"]
             case "round_closed":
                 self.open_round = None
-        for contribution_id in record.get("retired_contributions", ()):
+        for contribution_id in retired_ids:
             self.unmerged.pop(contribution_id, None)
             self._release_claim(contribution_id)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
 from io import BytesIO
 from typing import BinaryIO
 
@@ -10,6 +9,7 @@ import msgspec
 from blake3 import blake3
 
 from peermoe.testing.checker import history, tracers, training_tracers
+from peermoe.testing.checker.byte_counter import ByteCounter
 from peermoe.testing.checker.client import ApiClient, Cluster, Response
 from peermoe.testing.checker.ledger_model import LedgerModel
 from peermoe.testing.checker.report import Report
@@ -47,12 +47,13 @@ class Recorder:
             self.coordinator = self._servers[(self._servers.index(server) + 1) % len(self._servers)]
         return response
 
-    async def read_ledger_page(self, start_index: int) -> int | None:
-        """Read from `ledger.records[start_index]` on. Return the page's length, or None on a failure."""
+    async def read_ledger_page(self, start_index: int | None = None) -> int | None:
+        """Read from `ledger.records[start_index]`, or from their end. Return the page's length, or None."""
         known = self.ledger.records
-        after = known[start_index - 1]["sequence"] if start_index else 0
-        path = f"/v1/ledger?after={after}"
-        response = await self._query_coordinator(path, TRANSFER_TIMEOUT_S)
+        async with self._ledger_lock:
+            start_index = len(known) if start_index is None else start_index
+            after = known[start_index - 1]["sequence"] if start_index else 0
+            response = await self._query_coordinator(f"/v1/ledger?after={after}", TRANSFER_TIMEOUT_S)
         if response.status != 200:
             return None
         records = response.decode_json()["records"]
@@ -66,14 +67,6 @@ class Recorder:
         for record in new_records:
             self.ledger.apply_record(record)
         return len(records)
-
-    async def update_ledger(self) -> int | None:
-        async with self._ledger_lock:
-            return await self.read_ledger_page(len(self.ledger.records))
-
-    async def reread_ledger_page(self, start_index: int) -> int | None:
-        async with self._ledger_lock:
-            return await self.read_ledger_page(start_index)
 
     async def read_expert(
         self, clinic: str, expert: int, min_version: int | None = None, *, with_weights: bool = False
@@ -154,38 +147,32 @@ class Recorder:
             self.missing_holdings[clinic] = missing
             self.write_event(history.HoldingProbe(clinic, response.end_s, listed, missing))
 
-    async def sample_traffic(
-        self, get_outside_bytes: Callable[[], int] | None, get_total_bytes: Callable[[], int] | None = None
-    ) -> None:
-        """`get_outside_bytes` counts for the active coordinator, and `get_total_bytes` for all of them."""
+    async def _read_status(self, has_exact_bytes: bool = False) -> history.Record | None:
+        path = f"/v1/status?confirm=false&exact_bytes={int(has_exact_bytes)}"
+        response = await self._query_coordinator(path, READ_TIMEOUT_S)
+        return response.decode_json() if response.status == 200 else None
 
-        async def read_status(has_exact_bytes: bool = False) -> history.Record | None:
-            path = f"/v1/status?confirm=false&exact_bytes={int(has_exact_bytes)}"
-            response = await self._query_coordinator(path, READ_TIMEOUT_S)
-            return response.decode_json() if response.status == 200 else None
-
-        status, outside_bytes, later_outside_bytes = await read_status(), None, None
-        total_bytes = None
-        if status and get_outside_bytes:
+    async def sample_traffic(self, count_bytes: ByteCounter | None) -> None:
+        if not (status := await self._read_status()):
+            return
+        outside_bytes = later_outside_bytes = total_bytes = None
+        if count_bytes:
             # The count belongs to a round only if the same round is open before and after it.
-            total_bytes = await asyncio.to_thread(get_total_bytes) if get_total_bytes else None
-            outside_bytes = await asyncio.to_thread(get_outside_bytes)
-            total_bytes = outside_bytes if total_bytes is None else total_bytes
-            later = await read_status(has_exact_bytes=True)
+            outside_bytes, total_bytes = await asyncio.to_thread(count_bytes, self.coordinator)
+            later = await self._read_status(has_exact_bytes=True)
             if later is None or (later["epoch"], later["round"]) != (status["epoch"], status["round"]):
                 return
-            status, later_outside_bytes = later, await asyncio.to_thread(get_outside_bytes)
-        if status:
-            sample = history.TrafficSample(
-                time_s=self.client.get_time_s(),
-                round=status["round"],
-                epoch=status["epoch"],
-                record_count=len(self.ledger.records),
-                full_model_exchange_bytes=status["full_model_exchange_bytes"],
-                metered_bytes=status["server_bytes"],
-                period_s=status["allowance_period_s"],
-                outside_bytes=outside_bytes,
-                later_outside_bytes=later_outside_bytes,
-                total_outside_bytes=total_bytes,
-            )
-            self.write_event(sample)
+            status, (later_outside_bytes, _) = later, await asyncio.to_thread(count_bytes, self.coordinator)
+        sample = history.TrafficSample(
+            time_s=self.client.get_time_s(),
+            round=status["round"],
+            epoch=status["epoch"],
+            record_count=len(self.ledger.records),
+            full_model_exchange_bytes=status["full_model_exchange_bytes"],
+            metered_bytes=status["server_bytes"],
+            period_s=status["allowance_period_s"],
+            outside_bytes=outside_bytes,
+            later_outside_bytes=later_outside_bytes,
+            total_outside_bytes=total_bytes,
+        )
+        self.write_event(sample)

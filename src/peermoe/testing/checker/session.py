@@ -3,7 +3,7 @@
 import asyncio
 import signal
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -12,7 +12,7 @@ from typing import TypeVar
 import aiohttp
 
 from peermoe.errors import InputError
-from peermoe.testing.checker.byte_counter import open_byte_counter
+from peermoe.testing.checker.byte_counter import ByteCounter, open_byte_counter
 from peermoe.testing.checker.client import ApiClient, Cluster
 from peermoe.testing.checker.history import FORMAT_VERSION, Delivery, Footer, Header
 from peermoe.testing.checker.recorder import Recorder
@@ -56,7 +56,7 @@ async def map_concurrently(function: Callable[[Item], Awaitable[object]], items:
 
 async def catch_up_ledger(recorder: Recorder) -> None:
     """Read until the end of the ledger, through any outage of the coordinator."""
-    while (page_size := await recorder.update_ledger()) != 0:
+    while (page_size := await recorder.read_ledger_page()) != 0:
         if page_size is None:
             await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -124,7 +124,7 @@ class FinalChecks:
     async def reread_ledger(self) -> None:
         index, record_count = 0, len(self.ledger.records)
         while index < record_count:
-            page_size = await self.recorder.reread_ledger_page(index)
+            page_size = await self.recorder.read_ledger_page(index)
             if page_size == 0:
                 break
             if page_size is None:
@@ -150,10 +150,7 @@ async def run_clients(workload: Workload, options: RecordingOptions) -> None:
 
 
 async def run_workload(
-    recorder: Recorder,
-    options: RecordingOptions,
-    get_outside_bytes: Callable[[], int] | None,
-    get_total_bytes: Callable[[], int] | None,
+    recorder: Recorder, options: RecordingOptions, count_bytes: ByteCounter | None
 ) -> None:
     with suppress(TimeoutError):
         await asyncio.wait_for(catch_up_ledger(recorder), options.settle_timeout_s)
@@ -165,7 +162,7 @@ async def run_workload(
     interval_s = max(POLL_INTERVAL_S, POLL_S_PER_CLINIC * len(recorder.clinics))
     observers: list[tuple[Step, float]] = [
         (partial(catch_up_ledger, recorder), interval_s / 2),
-        (partial(recorder.sample_traffic, get_outside_bytes, get_total_bytes), interval_s),
+        (partial(recorder.sample_traffic, count_bytes), interval_s),
         *[(workload.step_weight_sampler, POLL_INTERVAL_S / 2)] * (2 * options.traced_expert_count),
     ]
     async with asyncio.TaskGroup() as group:
@@ -192,19 +189,12 @@ async def record_history(cluster: Cluster, path: Path, options: RecordingOptions
         file = path.open("xb")
     except OSError as error:
         raise InputError(f"Cannot create the history {path}: {error.strerror}") from error
-    with file, ExitStack() as stack:
-        servers = [cluster.coordinator, *cluster.standbys] if options.is_counting_bytes else []
-        counters = {node.name: stack.enter_context(open_byte_counter(node)) for node in servers}
-        get_total_bytes = stack.enter_context(open_byte_counter(*servers)) if servers[1:] else None
+    counter = open_byte_counter(cluster.coordinator, *cluster.standbys) if options.is_counting_bytes else None
+    with file, counter or nullcontext() as count_bytes:
         # A short keep-alive bounds the open descriptors when clients move between 1,000 clinics.
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=1)
         async with aiohttp.ClientSession(connector=connector) as session:
             recorder = Recorder(cluster, ApiClient(session, cluster.token), file)
             clinic_count = sum(node.role != "storage" for node in cluster.clinics)
             recorder.write_event(Header(FORMAT_VERSION, clinic_count, options.seed))
-            await run_workload(
-                recorder,
-                options,
-                (lambda: counters[recorder.coordinator.name]()) if counters else None,
-                get_total_bytes,
-            )
+            await run_workload(recorder, options, count_bytes)

@@ -55,7 +55,7 @@ def generate_signs(seed: int) -> NDArray[np.float64]:
 
 
 def count_elements(shapes: Shapes) -> int:
-    return sum(int(np.prod(shape)) for shape in shapes.values())
+    return sum(map(math.prod, shapes.values()))
 
 
 def encode_tracer(tracer: Tracer, shapes: Shapes) -> bytes:
@@ -68,12 +68,11 @@ def encode_tracer(tracer: Tracer, shapes: Shapes) -> bytes:
         delta[slot_indices] = 0
     values = np.nan if tracer.is_malformed else tracer.amplitude * generate_signs(tracer.seed)
     delta[slot_indices[tracer.slot]] = values
-    tensors, offset = {}, 0
-    for name, shape in sorted(shapes.items()):
-        size = int(np.prod(shape))
-        tensors[name] = delta[offset : offset + size].reshape(shape)
-        offset += size
-    return safetensors.numpy.save(tensors)
+    names = sorted(shapes)
+    parts = np.split(delta, np.cumsum([math.prod(shapes[name]) for name in names])[:-1])
+    return safetensors.numpy.save(
+        {name: part.reshape(shapes[name]) for name, part in zip(names, parts, strict=True)}
+    )
 
 
 def extract_slots(body: bytes) -> tuple[Shapes, bytes]:

@@ -82,7 +82,7 @@ class Workload:
     async def step_ledger_rereader(self) -> None:
         """Reread a random page, and the last record, which a recovering coordinator is likeliest to lose."""
         for index in (self.random.randrange(len(self.ledger.records)), len(self.ledger.records) - 1):
-            await self.recorder.reread_ledger_page(index)
+            await self.recorder.read_ledger_page(index)
 
     def get_unsampled_heads(self) -> list[Version]:
         heads = (head for expert in self.traced_experts for head in self.ledger.get_open_heads(expert))
@@ -161,7 +161,7 @@ class Workload:
         elif (receipt := submission.receipt) and receipt.contribution_id not in self.saved_tracers:
             self.saved_tracers[receipt.contribution_id] = tracer
             if self.ledger.last_sequence < receipt.sequence:
-                await self.recorder.update_ledger()
+                await self.recorder.read_ledger_page()
             await asyncio.gather(*map(self.recorder.probe_holder, receipt.holders))
 
     async def step_contributor(self) -> None:

@@ -3,7 +3,7 @@
 import random
 import socket
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -22,13 +22,11 @@ class NodeAddress(NamedTuple):
 
 
 def is_port_free(port: int) -> bool:
-    with socket.socket() as probe:
+    with suppress(OSError), socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        try:
-            probe.bind(("127.0.0.1", port))
-        except OSError:
-            return False
-    return True
+        probe.bind(("127.0.0.1", port))
+        return True
+    return False
 
 
 def list_addresses(blocks: Sequence[int]) -> list[NodeAddress]:
@@ -45,17 +43,12 @@ def _reserve_block(block: int, reservations: ExitStack) -> bool:
 
     The lock is the name of an abstract socket: it has the scope of the ports, and ends with its process.
     """
-    lock = socket.socket(socket.AF_UNIX)
-    try:
-        lock.bind(f"\0peermoe-address-block-{block}")
-        is_reserved = all(is_port_free(address.port) for address in list_addresses([block]))
-    except OSError:
-        is_reserved = False
-    if is_reserved:
-        reservations.enter_context(lock)
-    else:
-        lock.close()
-    return is_reserved
+    with ExitStack() as resources, suppress(OSError):
+        resources.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0peermoe-address-block-{block}")
+        if all(is_port_free(address.port) for address in list_addresses([block])):
+            reservations.push(resources.pop_all())
+            return True
+    return False
 
 
 def reserve_blocks(node_count: int, preferred_blocks: Sequence[int], reservations: ExitStack) -> list[int]:

@@ -2,18 +2,15 @@
 
 import os
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
 from peermoe.blobs.update_codec import UpdateCodec
-from peermoe.clinic.main import run_clinic
-from peermoe.coordinator.main import run_coordinator
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.layout import ModelLayout
 from peermoe.testing.cluster import processes
@@ -70,14 +67,9 @@ def _kill_orphaned_nodes(state_directory: Path) -> None:
     processes.kill_processes(filter(None, pids))
 
 
-def _execute_command(command: Sequence[str], _: Path) -> None:
-    os.execv(command[0], list(command))
-
-
 def _list_programs(
     options: ClusterOptions, manifest: Manifest, emulator: LinkEmulator | None
 ) -> list[Program]:
-    nodes = [node for node in manifest.nodes if options.is_local(node.name)]
     clinic_names = [node.name for node in manifest.clinics if options.is_local(node.name)]
     cores = sorted(os.sched_getaffinity(0))
     is_pinned = options.pin_clinics and len(clinic_names) <= len(cores)
@@ -85,19 +77,11 @@ def _list_programs(
     # A deployed coordinator has its own cores. Here it would get one share among hundreds of processes.
     clinic_niceness = min(len(clinic_names) // _CLINICS_PER_NICENESS, _MAX_CLINIC_NICENESS)
     programs = []
-    for node in nodes:
-        run, niceness = (run_clinic, clinic_niceness) if node.name in clinic_names else (run_coordinator, 0)
+    for node in (node for node in manifest.nodes if options.is_local(node.name)):
+        command = tuple(node.command) if options.execute_commands else ()
+        niceness = clinic_niceness if node.name in clinic_names else 0
         namespace = emulator.namespaces[node.name] if emulator else None
-        execute = partial(_execute_command, tuple(node.command))
-        programs.append(
-            Program(
-                node,
-                execute if options.execute_commands else run,
-                niceness,
-                namespace,
-                clinic_cores.get(node.name),
-            )
-        )
+        programs.append(Program(node, command, niceness, namespace, clinic_cores.get(node.name)))
         if namespace:
             node.command[:] = namespace.wrap_command(node.command)
     return programs

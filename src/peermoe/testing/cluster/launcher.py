@@ -19,13 +19,17 @@ from peermoe.runtime.process_settings import set_stop_handler
 from peermoe.storage.files import replace_file
 from peermoe.testing.cluster import processes
 from peermoe.testing.cluster.api import NodeClient
-from peermoe.testing.cluster.assembly import create_report, create_workload, get_copy_parent, open_cluster
+from peermoe.testing.cluster.assembly import (
+    OpenCluster,
+    create_report,
+    create_workload,
+    get_copy_parent,
+    open_cluster,
+)
 from peermoe.testing.cluster.injector import FaultInjector
 from peermoe.testing.cluster.manifest import MANIFEST_NAME, Manifest, Node
 from peermoe.testing.cluster.options import ClusterOptions
-from peermoe.testing.cluster.provision import ProvisionedCluster
 from peermoe.testing.cluster.report import Report, RoundReport, compute_round_report
-from peermoe.testing.cluster.supervisor import Supervisor
 
 _POLL_INTERVAL_S: Final = 0.1
 # A status costs the coordinator one system call per clinic.
@@ -56,21 +60,16 @@ def _describe_exit(node: Node, exit_code: int) -> str:
 
 class _Run:
     def __init__(
-        self,
-        options: ClusterOptions,
-        cluster: ProvisionedCluster,
-        supervisor: Supervisor,
-        observer: Observer,
-        started_at: float,
+        self, options: ClusterOptions, running: OpenCluster, observer: Observer, started_at: float
     ) -> None:
         self._options = options
-        self._cluster = cluster
+        self._cluster = cluster = running.cluster
         self._manifest = cluster.manifest
-        self._supervisor = supervisor
+        self._supervisor = running.supervisor
         self._observer = observer
         self._started_at = started_at
         self._last_rounds = Counter[str]()
-        self._first_round_at: float | None = None
+        self._first_round_at = 0.0
         self._has_first_round = asyncio.Event()
         self._is_report_written = False
         self._workload = create_workload(options, cluster.genesis)
@@ -169,7 +168,6 @@ class _Run:
 
     async def _inject_schedule(self, injector: FaultInjector) -> None:
         await self._has_first_round.wait()
-        assert self._first_round_at is not None
         await injector.run_schedule(
             self._cluster.faults, self._first_round_at, get_copy_parent(self._options)
         )
@@ -181,11 +179,8 @@ class _Run:
             return False
         node, status = active
         is_finished = status.phase == "finished"
-        if (
-            results := await client.fetch_rounds(node, self._last_rounds[node.name]) if is_finished else []
-        ) is None:
+        if is_finished and not await self._fetch_results(client, node, 0):
             return False
-        self._record_results(node, results)
         if status.round_opened_at is not None:
             self._record_opening(status.round_opened_at)
         self._observer.show_status(status)
@@ -194,17 +189,18 @@ class _Run:
     async def _follow_results(self, client: NodeClient, node: Node) -> None:
         """Only the coordinator that closed a round has its result, so that is fetched at once."""
         while True:
-            results = await client.fetch_rounds(node, self._last_rounds[node.name], _RESULT_WAIT_S)
-            if results is None:
+            if not await self._fetch_results(client, node, _RESULT_WAIT_S):
                 await asyncio.sleep(_POLL_INTERVAL_S)
-            self._record_results(node, results or [])
 
-    def _record_results(self, node: Node, results: list[RoundResult]) -> None:
-        for result in results:
+    async def _fetch_results(self, client: NodeClient, node: Node, wait_s: float) -> bool:
+        """Return whether the coordinator has answered."""
+        results = await client.fetch_rounds(node, self._last_rounds[node.name], wait_s)
+        for result in results or ():
             if result.round > self._last_rounds[node.name]:
                 self._last_rounds[node.name] = result.round
                 if self._record_opening(result.opened_at) and result.training:
                     self._add_round(result)
+        return results is not None
 
     def _record_opening(self, opened_at: float) -> bool:
         """Return False for a round that an earlier run on this state opened."""
@@ -242,6 +238,6 @@ def run_cluster(options: ClusterOptions, observer: Observer) -> Report:
                 f"only {inbound_count} clinics are inbound; progress through a failure needs "
                 f"{FAULT_TOLERANT_INBOUND_COUNT}"
             )
-        run = _Run(options, running.cluster, running.supervisor, observer, started_at)
+        run = _Run(options, running, observer, started_at)
         asyncio.run(run.run_until_stopped())
     return run.report

@@ -1,7 +1,6 @@
 """A local cluster's lasting identity: its authority, token, witnesses and genesis record."""
 
 import secrets
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
@@ -40,33 +39,14 @@ class StoredNetwork(msgspec.Struct, kw_only=True):
     address_blocks: list[int] = []
 
 
-@dataclass(frozen=True)
 class NetworkFiles:
-    directory: Path
-
-    @property
-    def network_file(self) -> Path:
-        return self.directory / "network.json"
-
-    @property
-    def genesis_file(self) -> Path:
-        return self.directory / "genesis.json"
-
-    @property
-    def vocabulary_file(self) -> Path:
-        return self.directory / "vocabulary.txt"
-
-    @property
-    def token_file(self) -> Path:
-        return self.directory / "api.token"
-
-    @property
-    def ca_file(self) -> Path:
-        return self.directory / "ca.crt"
-
-    @property
-    def ca_key_file(self) -> Path:
-        return self.directory / "ca.key"
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.network_file = directory / "network.json"
+        self.genesis_file = directory / "genesis.json"
+        self.vocabulary_file = directory / "vocabulary.txt"
+        self.token_file = directory / "api.token"
+        self.ca_file, self.ca_key_file = directory / "ca.crt", directory / "ca.key"
 
     def get_credentials(self, name: str) -> Credentials:
         directory = self.directory / "credentials"

@@ -40,9 +40,6 @@ class Machines:
     # The emulators' UDP port, and the first of the nodes' API ports.
     first_port: int
 
-    def get_host(self, name: str) -> str:
-        return self.clinic_hosts.get(name, self.server_host)
-
 
 @dataclass(frozen=True, kw_only=True)
 class ClusterOptions:
@@ -95,8 +92,13 @@ class ClusterOptions:
         declared = sorted(set(filter(None, domains.values()))) if self.standby_count else []
         return domains | dict(zip((COORDINATOR_NAME, *self.standby_names), cycle(declared)))
 
+    def get_host(self, name: str) -> str:
+        return (
+            self.machines.clinic_hosts.get(name, self.machines.server_host) if self.machines else "127.0.0.1"
+        )
+
     def is_local(self, name: str) -> bool:
-        return not self.machines or self.machines.get_host(name) == self.machines.local_host
+        return not self.machines or self.get_host(name) == self.machines.local_host
 
     def scale_link(self, link: Link) -> Link:
         scale = self.link_scale

@@ -3,7 +3,7 @@
 import os
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -16,20 +16,23 @@ class MemoryUsage(NamedTuple):
     peak_rss_bytes: int
 
 
-def _read_thread_states(pid: int) -> set[str]:
-    states = set()
+def _read_thread_files(pid: int, file_name: str) -> Iterator[bytes]:
+    """The process, or any of its threads, may end meanwhile."""
     with suppress(OSError):
         for thread_id in os.listdir(f"/proc/{pid}/task"):
             with suppress(OSError):
-                # The state follows the command name, which may itself contain parentheses.
-                stat = Path(f"/proc/{pid}/task/{thread_id}/stat").read_bytes()
-                states.add(stat.rpartition(b") ")[2][:1].decode())
-    return states - {"Z", "X", ""}
+                yield Path(f"/proc/{pid}/task/{thread_id}/{file_name}").read_bytes()
+
+
+def _iterate_thread_states(pid: int) -> Iterator[bytes]:
+    # The state follows the command name, which may itself contain parentheses.
+    states = (stat.rpartition(b") ")[2][:1] for stat in _read_thread_files(pid, "stat"))
+    return (state for state in states if state not in (b"Z", b"X", b""))
 
 
 def is_running(pid: int) -> bool:
     """A zombie has released its files and ports, so it does not count. A paused process does."""
-    return bool(_read_thread_states(pid))
+    return any(_iterate_thread_states(pid))
 
 
 def send_signal(pid: int, signal_number: int) -> None:
@@ -41,10 +44,7 @@ def list_process_tree(pid: int) -> list[int]:
     """Return `pid` and its descendants, each parent before its children."""
     pids = [pid]
     for parent in pids:
-        with suppress(OSError):
-            for thread_id in os.listdir(f"/proc/{parent}/task"):
-                with suppress(OSError):
-                    pids += map(int, Path(f"/proc/{parent}/task/{thread_id}/children").read_text().split())
+        pids += map(int, b" ".join(_read_thread_files(parent, "children")).split())
     return pids
 
 
@@ -72,7 +72,7 @@ def kill_processes(pids: Iterable[int]) -> None:
 def wait_for_pause(pid: int, timeout_s: float = 10) -> None:
     """SIGSTOP is asynchronous: a thread inside a system call finishes it first."""
     deadline = time.monotonic() + timeout_s
-    while _read_thread_states(pid) - {"T"} and time.monotonic() < deadline:
+    while set(_iterate_thread_states(pid)) - {b"T"} and time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL_S)
 
 

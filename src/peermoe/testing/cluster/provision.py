@@ -99,9 +99,6 @@ class _NodeWriter:
         )
         return self._write_node(clinic.name, CLINIC_ROLE, config)
 
-    def _get_api_host(self, name: str) -> str:
-        return self._options.machines.get_host(name) if self._options.machines else "127.0.0.1"
-
     def _format_peer_address(self, name: str) -> str:
         return f"{self._addresses[name].host}:{self._addresses[name].port}"
 
@@ -110,7 +107,7 @@ class _NodeWriter:
         # Both ends delay what they send, so each adds half of a round trip.
         generator = random.Random(f"latency/{self._stored.settings.seed}/{name}")
         delay_ms = generator.uniform(*options.round_trip_range_ms) / 2
-        api_port = api_port or self._addresses[name].port
+        api_port, host = api_port or self._addresses[name].port, options.get_host(name)
         if options.emulate_links:
             self.sites[name] = Site(
                 name=name,
@@ -118,10 +115,8 @@ class _NodeWriter:
                 uplink_mbps=scaled.uplink_mbps,
                 downlink_mbps=scaled.downlink_mbps,
                 delay_ms=delay_ms,
-                api_address=(self._get_api_host(name), api_port),
-                tunnel_address=(self._get_api_host(name), options.machines.first_port)
-                if options.machines
-                else None,
+                api_address=(host, api_port),
+                tunnel_address=(host, options.machines.first_port) if options.machines else None,
             )
         return {
             "state_directory": options.state_directory / "nodes" / name,
@@ -149,7 +144,7 @@ class _NodeWriter:
             config.state_directory.mkdir(exist_ok=True)
         return Node(
             name=name,
-            api_url=f"http://{self._get_api_host(name)}:{config.api.port}",
+            api_url=f"http://{self._options.get_host(name)}:{config.api.port}",
             address=self._addresses[name].host,
             pid_file=str(config.pid_file),
             state_directory=str(config.state_directory),

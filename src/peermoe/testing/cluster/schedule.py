@@ -4,6 +4,7 @@ import heapq
 import math
 import random
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Final, Literal
 
@@ -16,8 +17,6 @@ from peermoe.text_files import read_text
 PAUSE_RANGE_S: Final = (5.0, 60.0)
 # Whichever coordinator is active when the fault begins.
 ACTIVE_SERVER: Final = "server"
-_RANDOM_PREFIX: Final = "random:"
-_DOMAIN_PREFIX: Final = "domain:"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0)]
 
@@ -46,35 +45,6 @@ def load_faults(path: Path) -> list[Fault]:
         ) from error
 
 
-def _select_nodes(
-    target: str,
-    clinic_names: Sequence[str],
-    standby_names: Sequence[str],
-    domains: Mapping[str, str | None],
-    generator: random.Random,
-) -> list[str]:
-    if target == ACTIVE_SERVER:
-        return [ACTIVE_SERVER if standby_names else COORDINATOR_NAME]
-    if target in (COORDINATOR_NAME, *standby_names, *clinic_names):
-        return [target]
-    if target.startswith(_DOMAIN_PREFIX):
-        domain = target.removeprefix(_DOMAIN_PREFIX).casefold()
-        if not (names := [name for name, own in domains.items() if own == domain]):
-            raise InputError(f"invalid fault target {target!r}; no clinic has that domain in links.csv")
-        return names
-    if not target.startswith(_RANDOM_PREFIX):
-        raise InputError(
-            f"unknown fault target {target!r}; expected a node's name, server, domain:NAME or random:0.05"
-        )
-    try:
-        fraction = float(target.removeprefix(_RANDOM_PREFIX))
-    except ValueError:
-        fraction = 0
-    if not 0 < fraction <= 1:
-        raise InputError(f"invalid fault target {target!r}; expected a fraction above 0 and at most 1")
-    return generator.sample(clinic_names, max(1, round(fraction * len(clinic_names))))
-
-
 def resolve_targets(
     faults: Sequence[Fault],
     clinic_names: Sequence[str],
@@ -83,11 +53,29 @@ def resolve_targets(
     domains: Mapping[str, str | None] | None = None,
 ) -> list[Fault]:
     """Return one fault per affected node, with that node's name or ACTIVE_SERVER as its target."""
+
+    def select_nodes(target: str) -> list[str]:
+        if target == ACTIVE_SERVER:
+            return [ACTIVE_SERVER if standby_names else COORDINATOR_NAME]
+        if target in (COORDINATOR_NAME, *standby_names, *clinic_names):
+            return [target]
+        match target.split(":", 1):
+            case ["domain", domain]:
+                if names := [name for name, own in (domains or {}).items() if own == domain.casefold()]:
+                    return names
+                reason = "no clinic has that domain in links.csv"
+            case ["random", text]:
+                with suppress(ValueError):
+                    if 0 < (fraction := float(text)) <= 1:
+                        return generator.sample(clinic_names, max(1, round(fraction * len(clinic_names))))
+                reason = "expected a fraction above 0 and at most 1"
+            case _:
+                reason = "expected a node's name, server, domain:NAME or random:0.05"
+        raise InputError(f"invalid fault target {target!r}; {reason}")
+
     generator = random.Random(f"faults/{seed}")
     return [
-        msgspec.structs.replace(fault, target=name)
-        for fault in faults
-        for name in _select_nodes(fault.target, clinic_names, standby_names, domains or {}, generator)
+        msgspec.structs.replace(fault, target=name) for fault in faults for name in select_nodes(fault.target)
     ]
 
 

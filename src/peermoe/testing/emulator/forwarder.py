@@ -45,15 +45,13 @@ class Statistics(msgspec.Struct):
     lateness_counts: list[int]
 
 
-class Counters:
-    """One forwarder's statistics, in memory that is shared across a fork."""
-
-    def __init__(self) -> None:
-        self.values = memoryview(mmap.mmap(-1, 8 * (_FIRST_BUCKET + _LATENESS_BUCKET_COUNT))).cast("q")
+def create_counters() -> memoryview:
+    """Return one forwarder's statistics, in memory that is shared across a fork."""
+    return memoryview(mmap.mmap(-1, 8 * (_FIRST_BUCKET + _LATENESS_BUCKET_COUNT))).cast("q")
 
 
-def sum_counters(counters: list[Counters]) -> Statistics:
-    totals = list(map(sum, zip(*(item.values for item in counters), strict=True)))
+def sum_counters(counters: list[memoryview]) -> Statistics:
+    totals = list(map(sum, zip(*counters, strict=True)))
     return Statistics(totals[_RECEIVED], totals[_LOST], totals[_SLOW], totals[_FIRST_BUCKET:])
 
 
@@ -77,14 +75,14 @@ class Forwarder:
         delays_ms: Mapping[int, float],
         routes: Mapping[bytes, int | SocketAddress],
         tunnel: socket.socket | None,
-        counters: Counters,
+        counters: memoryview,
     ) -> None:
         """`delays_ms` has the TUN descriptors to read. A route is a TUN descriptor or another machine."""
         # Rounded down, because a packet waits half a tick on average before it is read.
         self._delay_ticks = {descriptor: int(delay_ms) for descriptor, delay_ms in delays_ms.items()}
         self._routes = routes
         self._tunnel = tunnel
-        self._counters = counters.values
+        self._counters = counters
         self._due_packets = defaultdict[int, list[tuple[int, bytes]]](list)
         self._next_tick = 0
         self._pid = os.getpid()

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Final
 
 from peermoe.errors import InputError
-from peermoe.runtime.exit_codes import run_and_exit
+from peermoe.runtime.child import fork_child, receive_message
 from peermoe.testing.emulator.sites import Site
 
 QUEUE_MS: Final = 100
@@ -60,13 +60,9 @@ class Namespace:
 
     def create_socket(self) -> socket.socket:
         """Return a TCP socket inside the site, without moving the calling process."""
-        parent, child = socket.socketpair()
-        with parent:
-            with child:
-                if (pid := os.fork()) == 0:
-                    run_and_exit(lambda: self._send_socket(child))
-            descriptors = socket.recv_fds(parent, 1, 1)[1]
-        os.waitpid(pid, 0)
+        child = fork_child(self._send_socket)
+        descriptors = receive_message(child.control)[1]
+        child.kill_process()
         return socket.socket(fileno=descriptors[0])
 
     def _send_socket(self, channel: socket.socket) -> None:

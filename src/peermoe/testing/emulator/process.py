@@ -3,27 +3,26 @@
 import asyncio
 import math
 import os
-import signal
 import socket
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
-from typing import BinaryIO, Final
+from typing import Final
 
 import msgspec
 
 from peermoe.errors import InputError
-from peermoe.runtime.child import bind_to_parent, open_prefork_executor
+from peermoe.runtime.child import bind_to_parent, fork_child, open_prefork_executor
 from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.runtime.process_settings import raise_descriptor_limit
 from peermoe.testing.emulator.api_proxy import serve_apis
-from peermoe.testing.emulator.forwarder import Counters, Forwarder, Statistics, sum_counters
+from peermoe.testing.emulator.forwarder import Forwarder, Statistics, create_counters, sum_counters
 from peermoe.testing.emulator.namespaces import Namespace, create_site, create_user_namespace
 from peermoe.testing.emulator.sites import Site, SocketAddress
 
 _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 32, 33
 _TUNNEL_BUFFER_BYTES: Final = 64 << 20
+_MAX_REPLY_BYTES: Final = 1 << 20
 _SITES_PER_FORWARDER: Final = 4
 _CORES_PER_FORWARDER: Final = 4
 # One forwarder carries about 700 Mbps of slow connections, so all of them share a faster site's traffic.
@@ -59,16 +58,12 @@ class LinkEmulator:
             math.ceil(len(self._local_sites) / _SITES_PER_FORWARDER),
             math.ceil(len(os.sched_getaffinity(0)) / _CORES_PER_FORWARDER),
         )
-        self._counters = [Counters() for _ in range(forwarder_count)]
-        read_end, write_end = os.pipe()
+        self._counters = [create_counters() for _ in range(forwarder_count)]
         sys.stdout.flush()
         sys.stderr.flush()
-        with open(read_end, "rb") as reader:
-            with open(write_end, "wb", buffering=0) as writer:
-                if (pid := os.fork()) == 0:
-                    run_and_exit(partial(self._run_emulator, writer))
-            self._pid = pid
-            reply = msgspec.json.decode(reader.readline() or b'"its process exited"')
+        self._child = fork_child(self._run_emulator)
+        pid, content = self._child.pid, self._child.control.recv(_MAX_REPLY_BYTES)
+        reply = msgspec.json.decode(content) if content else "its process exited"
         if isinstance(reply, str):
             self.close()
             raise InputError(f"cannot emulate links: {reply}")
@@ -82,19 +77,18 @@ class LinkEmulator:
         return sum_counters(self._counters)
 
     def close(self) -> None:
-        os.kill(self._pid, signal.SIGKILL)
-        os.waitpid(self._pid, 0)
+        self._child.kill_process()
 
-    def _run_emulator(self, writer: BinaryIO) -> None:
+    def _run_emulator(self, control: socket.socket) -> None:
         os.setsid()
         raise_descriptor_limit()
         try:
             listeners, reply = self._start_sites()
         except (OSError, InputError) as error:
             message = f"{error}; this needs ip and tc (iproute2), user namespaces and access to /dev/net/tun"
-            writer.write(msgspec.json.encode(message) + b"\n")
+            control.send(msgspec.json.encode(message))
             return
-        writer.write(msgspec.json.encode(reply) + b"\n")
+        control.send(msgspec.json.encode(reply))
         asyncio.run(serve_apis(listeners))
 
     def _start_sites(self) -> tuple[dict[int, socket.socket], dict[str, object]]:

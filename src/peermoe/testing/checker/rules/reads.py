@@ -7,9 +7,9 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from peermoe.testing.checker.history import Delivery, Event, Exchange, ExpertRead, Prediction, select_events
-from peermoe.testing.checker.ledger_model import SHARED, LedgerModel
+from peermoe.testing.checker.ledger_model import SHARED
 from peermoe.testing.checker.report import Report
-from peermoe.testing.checker.rules.ledger import LedgerTimeline
+from peermoe.testing.checker.rules.ledger import ObservedLedger
 
 
 class ServedVersion(NamedTuple):
@@ -37,22 +37,22 @@ def collect_served_versions(events: list[Event]) -> list[ServedVersion]:
     ]
 
 
-def check_served_version(
-    served: ServedVersion, ledger: LedgerModel, timeline: LedgerTimeline, report: Report
-) -> None:
+def check_served_version(served: ServedVersion, ledger: ObservedLedger) -> None:
     if served.version < served.min_version:
-        report.add_violation("P2 below_min_version", f"{served} for min_version {served.min_version}")
+        ledger.report.add_violation("P2 below_min_version", f"{served} for min_version {served.min_version}")
     committed = ledger.versions.get(served.expert, {}).get(served.version)
-    upper_bound = timeline.get_upper_bound(served.exchange.end_s)
+    upper_bound = ledger.get_upper_bound(served.exchange.end_s)
     if upper_bound is not None and (committed is None or committed.sequence > upper_bound):
-        report.add_violation("P4 uncommitted_version", f"{served}; it is not in records 0 to {upper_bound}")
+        ledger.report.add_violation(
+            "P4 uncommitted_version", f"{served}; it is not in records 0 to {upper_bound}"
+        )
     elif committed and served.digest not in (None, committed.digest):
-        report.add_violation("P4 wrong_digest", f"{served} as {served.digest}, not {committed.digest}")
-    lower_bound = timeline.get_lower_bound(served.exchange.start_s)
+        ledger.report.add_violation("P4 wrong_digest", f"{served} as {served.digest}, not {committed.digest}")
+    lower_bound = ledger.get_lower_bound(served.exchange.start_s)
     for sequence, min_versions in reversed(ledger.joins.get(served.exchange.clinic, [])):
         if sequence <= lower_bound:
             if served.version < (min_version := min_versions.get(served.expert, 0)):
-                report.add_violation(
+                ledger.report.add_violation(
                     "P2 below_floor", f"{served}; record {sequence} set the minimum version {min_version}"
                 )
             break
@@ -71,9 +71,7 @@ def check_monotonicity(served_versions: list[ServedVersion], report: Report) -> 
                 report.add_violation("P2 went_backwards", f"{served}, after {earlier}")
 
 
-def check_default_channel(
-    predictions: list[Prediction], ledger: LedgerModel, timeline: LedgerTimeline, report: Report
-) -> None:
+def check_default_channel(predictions: list[Prediction], ledger: ObservedLedger) -> None:
     """`approved` serves only adopted promotions, and a clinic returns to no earlier one, nor to `latest`."""
     adoptions = {
         (record["clinic"], record["version"]): record["sequence"]
@@ -84,27 +82,29 @@ def check_default_channel(
     for item in predictions:
         if item.status == 200 and not item.min_versions:
             groups[item.clinic].append(served := ServedVersion(item, SHARED, item.promotion or 0, 0, None))
-            upper_bound = timeline.get_upper_bound(item.end_s)
+            upper_bound = ledger.get_upper_bound(item.end_s)
             sequence = adoptions.get((item.clinic, served.version), math.inf)
             if served.version and upper_bound is not None and sequence > upper_bound:
-                report.add_violation("P4 uncommitted_version", f"{served}; it has not adopted that promotion")
+                ledger.report.add_violation(
+                    "P4 uncommitted_version", f"{served}; it has not adopted that promotion"
+                )
     for group in groups.values():
         if any(served.version for served in group):
-            check_monotonicity(group, report)
+            check_monotonicity(group, ledger.report)
 
 
-def check_reads(events: list[Event], ledger: LedgerModel, timeline: LedgerTimeline, report: Report) -> None:
+def check_reads(events: list[Event], ledger: ObservedLedger) -> None:
     groups = defaultdict(list)
     for served in collect_served_versions(events):
-        check_served_version(served, ledger, timeline, report)
+        check_served_version(served, ledger)
         groups[served.exchange.clinic, served.expert].append(served)
     for group in groups.values():
-        check_monotonicity(group, report)
-    check_default_channel(select_events(events, Prediction), ledger, timeline, report)
+        check_monotonicity(group, ledger.report)
+    check_default_channel(select_events(events, Prediction), ledger)
     for read in select_events(events, ExpertRead):
         if read.body_digest not in (None, read.digest):
-            report.add_violation("P4 wrong_weights", f"the body does not hash to X-Digest: {read}")
+            ledger.report.add_violation("P4 wrong_weights", f"the body does not hash to X-Digest: {read}")
     for delivery in select_events(events, Delivery):
-        report.counts["authors checked for their merge"] += 1
+        ledger.report.counts["authors checked for their merge"] += 1
         if delivery.served_version < delivery.merged_version:
-            report.add_violation("progress merge_not_delivered", str(delivery))
+            ledger.report.add_violation("progress merge_not_delivered", str(delivery))

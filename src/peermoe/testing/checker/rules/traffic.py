@@ -3,14 +3,8 @@
 import math
 from itertools import groupby
 
-from peermoe.testing.checker.history import (
-    Event,
-    Header,
-    Submission,
-    TrafficSample,
-    WeightSample,
-    select_events,
-)
+from peermoe.testing.checker import history
+from peermoe.testing.checker.history import Event, TrafficSample, select_events
 from peermoe.testing.checker.ledger_model import SHARED, LedgerModel
 from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.tracers import get_level_count
@@ -18,14 +12,15 @@ from peermoe.testing.checker.tracers import get_level_count
 ALLOWANCE_FRACTION = 0.1
 METER_TOLERANCE = 0.1
 METER_TOLERANCE_BYTES = 256 * 1024
-# Upper bounds on control traffic. docs/checker.md compares them with measured traffic.
+# Upper bounds on control traffic. Expert bytes on the server are detectable only above them.
 CONTROL_BYTES_PER_RECORD = 16 * 1024
 CONTROL_BYTES_PER_CLINIC_ROUND = 16 * 1024
 CONTROL_BYTES_PER_CLINIC_SECOND = 4 * 1024
 
 
-def count_bytes(first: TrafficSample, last: TrafficSample) -> int:
-    """Return the server bytes between two samples of one epoch, counted from outside if possible."""
+def count_bytes(samples: list[TrafficSample]) -> int:
+    """Return the server bytes during the samples of one epoch, counted from outside if possible."""
+    first, last = samples[0], samples[-1]
     if first.outside_bytes is None or last.outside_bytes is None:
         return last.metered_bytes - first.metered_bytes
     return last.outside_bytes - first.outside_bytes
@@ -36,8 +31,7 @@ def count_span_bytes(samples: list[TrafficSample]) -> int:
     first_bytes, last_bytes = samples[0].total_outside_bytes, samples[-1].total_outside_bytes
     if first_bytes is not None and last_bytes is not None:
         return last_bytes - first_bytes
-    epochs = (list(group) for _, group in groupby(samples, lambda sample: sample.epoch))
-    return sum(count_bytes(group[0], group[-1]) for group in epochs)
+    return sum(count_bytes(list(group)) for _, group in groupby(samples, lambda sample: sample.epoch))
 
 
 def _count_allowances(samples: list[TrafficSample]) -> float:
@@ -81,7 +75,7 @@ def compute_meter_error(samples: list[TrafficSample]) -> float:
 
 def check_meter(samples: list[TrafficSample], report: Report) -> None:
     first, last = samples[0], samples[-1]
-    metered, counted = last.metered_bytes - first.metered_bytes, count_bytes(first, last)
+    metered, counted = last.metered_bytes - first.metered_bytes, count_bytes(samples)
     report.counts["server bytes by the coordinator's meter"] += metered
     if first.outside_bytes is not None:
         report.counts["server bytes counted from outside"] += counted
@@ -91,14 +85,14 @@ def check_meter(samples: list[TrafficSample], report: Report) -> None:
 
 
 def estimate_traffic(
-    first: TrafficSample,
-    last: TrafficSample,
+    samples: list[TrafficSample],
     clinic_count: int,
     element_count: int,
     ledger: LedgerModel,
     dense_ids: set[str],
 ) -> tuple[float, float]:
     """Return the encoded size of the saved contributions, and a bound on all legitimate server bytes."""
+    first, last = samples[0], samples[-1]
     records = ledger.records[first.record_count : last.record_count]
     bits = (get_level_count(ledger.encoding) or 2**31 - 1).bit_length() + 1
     dense_size = element_count * bits / 8
@@ -122,9 +116,9 @@ def estimate_traffic(
 
 def check_traffic(events: list[Event], ledger: LedgerModel, report: Report) -> None:
     samples = select_events(events, TrafficSample)
-    weight_samples = select_events(events, WeightSample)
-    clinic_count = select_events(events, Header)[0].clinic_count
-    submissions = select_events(events, Submission)
+    weight_samples = select_events(events, history.WeightSample)
+    clinic_count = select_events(events, history.Header)[0].clinic_count
+    submissions = select_events(events, history.Submission)
     dense_ids = {
         item.receipt.contribution_id for item in submissions if item.receipt and item.tracer.is_dense
     }
@@ -133,15 +127,12 @@ def check_traffic(events: list[Event], ledger: LedgerModel, report: Report) -> N
         check_allowance(samples, report)
     for _, group in groupby(samples, lambda sample: sample.epoch):
         epoch_samples = list(group)
-        first, last = epoch_samples[0], epoch_samples[-1]
         report.counts["coordinator epochs"] += 1
         check_meter(epoch_samples, report)
         if not weight_samples:
             continue
-        payload, bound = estimate_traffic(
-            first, last, clinic_count, weight_samples[0].element_count, ledger, dense_ids
-        )
-        byte_count = count_bytes(first, last)
+        element_count, byte_count = weight_samples[0].element_count, count_bytes(epoch_samples)
+        payload, bound = estimate_traffic(epoch_samples, clinic_count, element_count, ledger, dense_ids)
         if byte_count > bound + payload / 2 and payload > bound:
             message = (
                 f"{byte_count} server bytes; other traffic explains {bound:.0f}, saves were {payload:.0f}"

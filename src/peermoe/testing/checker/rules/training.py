@@ -7,7 +7,6 @@ import numpy as np
 
 from peermoe.testing.checker.history import TrainingSample
 from peermoe.testing.checker.ledger_model import LedgerModel, Version
-from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.rules.weights import VIOLATION_Z_SCORE
 from peermoe.testing.checker.training_tracers import TRACED_ROW_COUNT, generate_tracer
 
@@ -17,14 +16,15 @@ NORM_TOLERANCE = 0.03
 
 
 class ExpertTrainingCheck:
-    def __init__(self, expert: int, ledger: LedgerModel, report: Report) -> None:
-        self.ledger, self.report = ledger, report
+    def __init__(self, expert: int, ledger: LedgerModel) -> None:
+        self.ledger, self.report = ledger, ledger.report
         self.tracers = {
             contribution_id: generate_tracer(item.record["clinic"], expert, item.record["example_count"])
             for contribution_id, item in ledger.contributions.items()
             if item.record["expert"] == expert and not item.record.get("is_external")
         }
-        self.confirmed: dict[str, set[str | int]] = {}
+        # The name of a count, and an item that it counts.
+        self.confirmed: set[tuple[str, str | int]] = set()
 
     def check_version(self, version: Version, values: bytes) -> None:
         ancestry = list(version.iterate_ancestry())
@@ -51,28 +51,25 @@ class ExpertTrainingCheck:
                 message = f"{name} has {contribution_id} {expected_count + surplus:.2f} times"
                 self.report.add_violation("P2 trainer_count", f"{message}, expected {expected_count}")
             elif abs(surplus) <= MULTIPLICITY_TOLERANCE and expected_count:
-                self._confirm_item("trainers' contributions confirmed once", contribution_id)
+                self.confirmed.add(("trainers' contributions confirmed once", contribution_id))
             elif abs(surplus) <= MULTIPLICITY_TOLERANCE and self._is_saved_before(contribution_id, version):
-                self._confirm_item(
-                    "trainers' contributions confirmed absent from other branches", contribution_id
+                self.confirmed.add(
+                    ("trainers' contributions confirmed absent from other branches", contribution_id)
                 )
         for item in ancestry:
             if item.restored:
-                self._confirm_item("rollbacks that were traced", item.number)
+                self.confirmed.add(("rollbacks that were traced", item.number))
             elif item.parent and item.parent.lineage != item.lineage:
-                self._confirm_item("splits that were traced", item.number)
+                self.confirmed.add(("splits that were traced", item.number))
 
     def _is_saved_before(self, contribution_id: str, version: Version) -> bool:
         return bool(self.ledger.contributions[contribution_id].record["sequence"] < version.sequence)
 
-    def _confirm_item(self, count_name: str, key: str | int) -> None:
-        self.confirmed.setdefault(count_name, set()).add(key)
 
-
-def check_training(samples: list[TrainingSample], ledger: LedgerModel, report: Report) -> None:
+def check_training(samples: list[TrainingSample], ledger: LedgerModel) -> None:
     for expert in sorted({sample.expert for sample in samples}):
-        check = ExpertTrainingCheck(expert, ledger, report)
+        check = ExpertTrainingCheck(expert, ledger)
         for sample in samples:
             if sample.expert == expert and (version := ledger.versions[expert].get(sample.version)):
                 check.check_version(version, sample.values)
-        report.counts.update({name: len(keys) for name, keys in check.confirmed.items()})
+        ledger.report.counts.update(name for name, _ in check.confirmed)

@@ -8,14 +8,12 @@ had not seen. A trainer that has seen a tracer in its base pulls the weights bac
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.testing.checker.history import Submission, Tracer, WeightSample
 from peermoe.testing.checker.ledger_model import LedgerModel, Version
-from peermoe.testing.checker.report import Report
 from peermoe.testing.checker.tracers import BLOCK_SIZE, SLOT_SIZE, generate_signs, get_level_count
 
 Slots = NDArray[np.float64]  # by (slot, offset)
@@ -28,34 +26,26 @@ CONFIRMATION_Z_SCORE = 3
 MULTIPLICITY_TOLERANCE = 0.25
 
 
-@dataclass
-class Segment:
-    ancestor: Version
-    version: Version
-    steps: list[Version]  # oldest first
-
-
 def get_block_maxima(values: Slots) -> Slots:
     maxima = np.abs(values).reshape(-1, BLOCK_SIZE).max(axis=1)
     return np.repeat(maxima, BLOCK_SIZE).reshape(values.shape)
 
 
-def find_segment(version: Version, samples: dict[int, Slots]) -> Segment | None:
-    steps = [version]
-    while ancestor := steps[-1].restored or steps[-1].parent:
-        if ancestor.number in samples:
-            return Segment(ancestor, version, steps[::-1])
-        steps.append(ancestor)
-    return None
+def find_segment(version: Version, samples: dict[int, Slots]) -> list[Version]:
+    """Return the versions from the nearest sampled ancestor to `version`, if there is one."""
+    segment = []
+    for ancestor in version.iterate_ancestry():
+        segment.append(ancestor)
+        if ancestor is not version and ancestor.number in samples:
+            return segment[::-1]
+    return []
 
 
 class ExpertWeightCheck:
-    def __init__(
-        self, samples: dict[int, Slots], submissions: list[Submission], ledger: LedgerModel, report: Report
-    ) -> None:
+    def __init__(self, samples: dict[int, Slots], submissions: list[Submission], ledger: LedgerModel) -> None:
         self.samples = samples
         self.ledger = ledger
-        self.report = report
+        self.report = ledger.report
         level_count = get_level_count(ledger.encoding)
         self.error_ratio = (1 + 2 * SCALE_ROUNDING) / (2 * level_count) if level_count else 0.0
         self.saved = {item.receipt.contribution_id: item.tracer for item in submissions if item.receipt}
@@ -86,13 +76,14 @@ class ExpertWeightCheck:
                 magnitude[tracer.slot] += coefficient * tracer.amplitude
         return total, magnitude
 
-    def check_segment(self, segment: Segment) -> None:
-        before, after = self.samples[segment.ancestor.number], self.samples[segment.version.number]
-        merged_ids = [contribution_id for step in segment.steps for contribution_id in step.coefficients]
-        initial_error = self.carried_errors.get(segment.ancestor.number) if self.error_ratio else before * 0
+    def check_segment(self, segment: list[Version]) -> None:
+        ancestor, *steps = segment
+        before, after = self.samples[ancestor.number], self.samples[steps[-1].number]
+        merged_ids = [contribution_id for step in steps for contribution_id in step.coefficients]
+        initial_error = self.carried_errors.get(ancestor.number) if self.error_ratio else before * 0
         carried_error = np.zeros_like(before) if initial_error is None else initial_error
         residual, tolerance = after - before, carried_error.copy()
-        for step in segment.steps:
+        for step in steps:
             total, magnitude = self.sum_tracers(step, before.shape)
             residual -= total
             tolerance += FLOAT32_ROUNDING * (abs(before) + abs(after) + magnitude * len(step.coefficients))
@@ -114,10 +105,10 @@ class ExpertWeightCheck:
         is_exact = initial_error is not None and all(item in self.saved for item in merged_ids)
         if not is_exact:
             # The last step is bounded by the observed change, with a margin if several steps may cancel.
-            observed_error = self.error_ratio * get_block_maxima(after - before) * min(len(segment.steps), 2)
+            observed_error = self.error_ratio * get_block_maxima(after - before) * min(len(steps), 2)
             carried_error = np.maximum(carried_error, observed_error)
         if initial_error is not None or merged_ids:
-            self.carried_errors[segment.version.number] = carried_error
+            self.carried_errors[steps[-1].number] = carried_error
         if initial_error is None:
             self.report.counts["undecided: weight segments with an unknown carried error"] += 1
             return
@@ -130,7 +121,7 @@ class ExpertWeightCheck:
         self.check_correlations(segment, residual, tolerance, merged_ids)
 
     def check_correlations(
-        self, segment: Segment, residual: Slots, tolerance: Slots, merged_ids: list[str]
+        self, segment: list[Version], residual: Slots, tolerance: Slots, merged_ids: list[str]
     ) -> None:
         surplus = np.einsum("ij,ij->i", self.signs, residual[self.slots]) / SLOT_SIZE
         deviation = np.linalg.norm(residual, axis=1)[self.slots] / SLOT_SIZE
@@ -149,24 +140,22 @@ class ExpertWeightCheck:
             if is_unseen[row] and uncertainty < self.merged_amplitudes[row] / 2:
                 self.confirmed.add(tracer)
 
-    def reject_segment(self, rule: str, segment: Segment, detail: str) -> None:
-        versions = f"versions {segment.ancestor.number} to {segment.version.number}"
-        self.report.add_violation(rule, f"expert {segment.version.expert}, {versions}: {detail}")
+    def reject_segment(self, rule: str, segment: list[Version], detail: str) -> None:
+        versions = f"versions {segment[0].number} to {segment[-1].number}"
+        self.report.add_violation(rule, f"expert {segment[0].expert}, {versions}: {detail}")
 
 
-def check_weights(
-    samples: list[WeightSample], submissions: list[Submission], ledger: LedgerModel, report: Report
-) -> None:
+def check_weights(samples: list[WeightSample], submissions: list[Submission], ledger: LedgerModel) -> None:
     by_expert: dict[int, dict[int, Slots]] = defaultdict(dict)
     for sample in samples:
         values = np.frombuffer(sample.values, "<f4").astype(np.float64)
         by_expert[sample.expert][sample.version] = values.reshape(-1, SLOT_SIZE)
     for expert, expert_samples in by_expert.items():
         expert_submissions = [item for item in submissions if item.tracer.expert == expert]
-        check = ExpertWeightCheck(expert_samples, expert_submissions, ledger, report)
+        check = ExpertWeightCheck(expert_samples, expert_submissions, ledger)
         for number, version in ledger.versions[expert].items():
             if number in expert_samples and (segment := find_segment(version, expert_samples)):
                 check.check_segment(segment)
-        report.counts["tracers confirmed once in served weights"] += len(check.confirmed)
+        ledger.report.counts["tracers confirmed once in served weights"] += len(check.confirmed)
         undecided_count = len(check.saved) - len(check.confirmed)
-        report.counts["undecided: saved tracers not isolated in served weights"] += undecided_count
+        ledger.report.counts["undecided: saved tracers not isolated in served weights"] += undecided_count

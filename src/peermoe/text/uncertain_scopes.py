@@ -8,22 +8,20 @@ from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from itertools import groupby, pairwise, takewhile
 from typing import Final
 
-from peermoe.model.builtin import negation
-from peermoe.model.builtin.negation import AMBIGUOUS, NEGATED, is_symptom, is_word, parse_tokens
-from peermoe.model.builtin.phrases import ADJUNCT_WORDS, TIME_WORDS, continues_phrase, is_descriptive_word
+from peermoe.text import negation
+from peermoe.text.negation import AMBIGUOUS, NEGATED, is_symptom, is_word, parse_tokens
+from peermoe.text.phrases import ADJUNCT_WORDS, TIME_WORDS, continues_phrase, is_descriptive_word
 
 _AFFIRMATIVE_ANSWERS: Final = parse_tokens("yes y")
 _ANSWERS: Final = _AFFIRMATIVE_ANSWERS | parse_tokens("no n none")
 _ANSWER_PUNCTUATION: Final = negation.SIGNS | negation.DELIMITERS | negation.ANSWER_MARKS | {b")", b"]", b"/"}
 # `negation` has no scope for these, so existing weights read their findings as affirmed.
-_UNREAD_CUES: Final = parse_tokens("absence didn't didnt doesn't doesnt free hasn't hasnt never neither")
+UNREAD_CUES: Final = parse_tokens("absence didn't didnt doesn't doesnt free hasn't hasnt never neither")
 # After one of `_PREDICATE_CUES`, only these introduce a denied finding.
 _OBJECT_MARKERS: Final = parse_tokens("associated complaining had have of")
-_PREDICATE_CUES: Final = (_UNREAD_CUES | {b"not"}) - {b"neither"}
-# No text without one of these has an uncertain word.
-_TRIGGERS: Final = negation.CUES - negation.SIGNS | _UNREAD_CUES
+_PREDICATE_CUES: Final = (UNREAD_CUES | {b"not"}) - {b"neither"}
 # `negation` affirms a finding that one of these, or a final `ANSWER_CUES`, may deny.
-UNREAD_DENIAL_WORDS: Final = _UNREAD_CUES | parse_tokens("complaining yes")
+UNREAD_DENIAL_WORDS: Final = UNREAD_CUES | parse_tokens("complaining yes")
 # These limit a denial to another time or degree: "no seizure until today", "no chest pain like this".
 _EXCEPTION_WORDS: Final = parse_tokens("until till til except apart aside besides yes")
 _COMPARISON_WORDS: Final = parse_tokens("before like other to")
@@ -46,34 +44,8 @@ _LIST_ENDS: Final = negation.SENTENCE_ENDS | negation.TERMINATORS | negation.SIG
 PhraseTest = Callable[[bytes, bytes], bool]
 
 
-def _is_plain_sentence(tokens: Sequence[bytes], index: int, is_trained_phrase: PhraseTest) -> bool:
-    """Whether a sentence is only the cue at `index` and a short finding, as most denials are."""
-    cue, first, second, third = tokens[index : index + 4]
-    if not (cue in negation.PREFIX_CUES and tokens[index - 1] in _SENTENCE_ENDS and is_word(first)):
-        return False
-    return second in _SENTENCE_ENDS or (
-        third in _SENTENCE_ENDS
-        and ADJUNCT_WORDS.isdisjoint((first, second))
-        and is_trained_phrase(first, second)
-    )
-
-
-def list_trigger_indices(tokens: Sequence[bytes], is_trained_phrase: PhraseTest) -> list[int]:
-    """Return the indices of the cues whose scope may be uncertain."""
-    if _TRIGGERS.isdisjoint(tokens):
-        return []
-    tokens = [*tokens, b".", b".", b"."]
-    return [
-        index
-        for index, token in enumerate(tokens)
-        if token in _TRIGGERS
-        and (token != b"w" or tokens[index + 1] == b"o")
-        and not _is_plain_sentence(tokens, index, is_trained_phrase)
-    ]
-
-
-class NoteScopes:
-    """One note's tokens. The filter removed something beside each of `removal_neighbours`."""
+class UncertainScopes:
+    """One note's `tokens`, which end in `PADDING`. The filter removed text beside `removal_neighbours`."""
 
     def __init__(
         self,
@@ -83,21 +55,23 @@ class NoteScopes:
         removal_neighbours: Set[bytes],
         is_trained_phrase: PhraseTest,
     ) -> None:
-        # The padding also precedes the first token, at negative indices.
-        self._tokens, self._polarities = [*tokens, b".", b"."], polarities + bytes(2)
-        self._is_after_slash = is_after_slash
-        self._removal_neighbours = removal_neighbours
-        self._is_trained_phrase = is_trained_phrase
+        self._tokens, self._polarities, self._is_after_slash = tokens, polarities, is_after_slash
+        self._removal_neighbours, self._is_trained_phrase = removal_neighbours, is_trained_phrase
 
-    def find_uncertain_indices(self, trigger_indices: Iterable[int]) -> Iterator[int]:
-        """`trigger_indices` is the result of `list_trigger_indices`."""
+    def find_uncertain_indices(self, cue_indices: Iterable[int], *, includes_negated: bool) -> Iterator[int]:
+        """`cue_indices` are those of the tokens in `CUES` or `UNREAD_CUES`."""
         tokens, clause = self._tokens, range(0)
-        for index in trigger_indices:
+        for index in cue_indices:
             token = tokens[index]
-            if token in negation.PREFIX_CUES or token in _UNREAD_CUES or token == b"w":
+            if token in negation.SIGNS or self._is_plain_sentence(index):
+                continue
+            if token in negation.PREFIX_CUES or token in UNREAD_CUES or token == b"w":
                 cue_index = index + (token == b"w")
                 items = self._list_items(cue_index)
-                yield from self._select_words(self._find_possible_reports(cue_index, items), is_negated=True)
+                if includes_negated:
+                    yield from self._select_words(
+                        self._find_possible_reports(cue_index, items), is_negated=True
+                    )
                 yield from self._select_words(self._find_possible_denials(cue_index, items), is_negated=False)
             if token in negation.ANSWER_CUES and not is_word(tokens[index + 1]):
                 yield from self._select_words(self._find_words_before_question(index), is_negated=True)
@@ -108,6 +82,17 @@ class NoteScopes:
             ):
                 clause = range(self._find_clause_edge(index, -1) + 1, self._find_clause_edge(index, 1))
                 yield from self._find_contradicted_answers(clause)
+
+    def _is_plain_sentence(self, index: int) -> bool:
+        """Whether a sentence is only the cue at `index` and a short finding, as most denials are."""
+        previous, cue, first, second, third = self._tokens[index - 1 : index + 4]
+        if not (cue in negation.PREFIX_CUES and previous in _SENTENCE_ENDS and is_word(first)):
+            return False
+        return second in _SENTENCE_ENDS or (
+            third in _SENTENCE_ENDS
+            and ADJUNCT_WORDS.isdisjoint((first, second))
+            and self._is_trained_phrase(first, second)
+        )
 
     def _find_clause_edge(self, index: int, step: int) -> int:
         while self._tokens[index] not in _CLAUSE_ENDS:
@@ -127,7 +112,7 @@ class NoteScopes:
             if is_finding and (self._polarities[index] == NEGATED) == is_negated:
                 yield index
 
-    def _get_tokens(self, indices: range) -> list[bytes]:
+    def _get_tokens(self, indices: range) -> Sequence[bytes]:
         return self._tokens[indices.start : indices.stop]
 
     def _list_items(self, cue_index: int) -> list[range]:
@@ -235,7 +220,7 @@ class NoteScopes:
         ):
             return False
         # The cue of "covid neg syncope" is a result.
-        is_prefix = cue in _UNREAD_CUES or self._polarities[cue_index + 1] != AMBIGUOUS
+        is_prefix = cue in UNREAD_CUES or self._polarities[cue_index + 1] != AMBIGUOUS
         return is_prefix and not self._has_exception(cue_index, items[-1].stop)
 
     def _trim_item(self, item: range) -> range:

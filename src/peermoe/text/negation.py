@@ -4,31 +4,13 @@ To negate a reported finding under-triages, so a word whose scope is ambiguous s
 and the model learns from the network's labels what the form means there.
 """
 
+import functools
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Final
 
 # The last two are bit flags.
 AFFIRMED, NEGATED, AMBIGUOUS = range(3)
-
-# Tokens that only delimit or set a polarity. Not among them: "x-ray", "n/v", "n+v" and "2+".
-SIGN_PATTERN: Final = (
-    rb"=>|[:=]|\([-+]\)|\[[-+x ]?\]"
-    rb"|\+(?:ve\b|(?<![\w+]\+)(?=[a-z])|(?<=[a-z]\+)(?!\w)| ?(?=[.,;|\xff]|$)|(?<=[.,;] \+)|(?<=\xff\+))"
-    rb"|-(?:ve\b|(?<![\w\x80-\xfe%)-]-)(?=[a-z])|(?<=[a-z]-) |(?<=, -)(?= [a-z])| ?(?=[.,;|\xff]|$))"
-    # The token of a dash between spaces is the space after it.
-    rb"|--|//|(?<=[^,] -) |[()\[\]{}<>*~&]|#(?=[a-z])"
-    rb"|/(?<!\b[a-z] /)(?<!signs /)(?<!signs/)(?:(?<= /)|(?<=[a-z]{2}/)(?= ))"
-)
-SIGN_INITIALS: Final = b":=+- ()[]{}<>*~#&/"
-_SYMBOL_PATTERN: Final = re.compile(
-    r"([\u2611\u2612\u2713\u2714\u2295])|[\u2610\u2717\u2718\u2205\u2296]|\b\u00f8\b"
-)
-# Arrows, shapes and emoji would be part of the word that they touch. Those in the group are words themselves.
-_PICTOGRAM_PATTERN: Final = re.compile(
-    r"([\u00b1\u2191\u2193\u2206\u2264\u2265])"
-    r"|[\u00a1-\u00ae\u00b6\u00b7\u00bf\u2010-\u2bff\ue000-\uf8ff\ufffd\U0001f000-\U0001faff]"
-)
 
 
 def parse_tokens(text: str) -> frozenset[bytes]:
@@ -134,32 +116,29 @@ MAX_ITEM_LENGTH: Final = 4
 _MAX_POSTFIX_ITEM_LENGTH: Final = 2
 # Bounds the work for one cue.
 MAX_SCOPE_LENGTH: Final = 48
-
-
-def replace_symbols(text: str) -> str:
-    """Replace check boxes and similar symbols with ASCII signs."""
-    if text.isascii():
-        return text
-    text = _SYMBOL_PATTERN.sub(lambda match: "(+)" if match[1] else "(-)", text)
-    return _PICTOGRAM_PATTERN.sub(lambda match: f" {match[1] or '>'} ", text)
+# It bounds every search, and also precedes the first token, at negative indices.
+PADDING: Final = (b".",) * 3
 
 
 def is_word(token: bytes) -> bool:
     return token[0] >= 0x61 and token not in _NON_WORDS
 
 
+@functools.lru_cache(maxsize=4096)
 def is_symptom(token: bytes) -> bool:
     return token in _COMMON_FINDINGS or bool(_SYMPTOM_PATTERN.fullmatch(token))
 
 
-class _Scopes:
-    def __init__(self, tokens: Sequence[bytes], is_after_slash: Callable[[int], bool]) -> None:
-        self._is_after_slash = is_after_slash
-        # The padding also precedes the first token, at negative indices.
-        self._tokens = [*tokens, b".", b"."]
-        self.polarities = bytearray(len(tokens))
+class NegationScopes:
+    """Sets the `polarities` of one note's `tokens`, which end in `PADDING`."""
+
+    def __init__(
+        self, tokens: Sequence[bytes], polarities: bytearray, is_after_slash: Callable[[int], bool]
+    ) -> None:
+        self._tokens, self._polarities, self._is_after_slash = tokens, polarities, is_after_slash
 
     def apply_cue(self, index: int) -> None:
+        """Call it for the tokens in `CUES`, in rising order."""
         tokens = self._tokens
         cue = tokens[index]
         if cue in _NEGATIVE_SIGNS:
@@ -167,7 +146,7 @@ class _Scopes:
         elif cue == b"w" and tokens[index + 1] == b"o":
             self._apply_prefix(index + 1)
         elif self._is_postfix(index):
-            self.polarities[index] = cue in PREFIX_CUES
+            self._polarities[index] = cue in PREFIX_CUES
             # The cue may belong to either side in "syncope - denied - fever", unless a question follows.
             is_ambiguous = not is_word(tokens[index + 1]) and self._has_adjacent_word(index, 1)
             next_stop = self._find_item_stop(self._skip_delimiters(index + 1, 1))
@@ -176,7 +155,7 @@ class _Scopes:
             )
             self._apply_postfix(index, 1 if cue in _RESULT_CUES else _MAX_POSTFIX_ITEM_LENGTH, polarity)
         elif cue in PREFIX_CUES:
-            self.polarities[index] = NEGATED
+            self._polarities[index] = NEGATED
             if self._may_be_answer(index):
                 stop = min(self._find_item_stop(index + 1), index + 1 + MAX_ITEM_LENGTH)
                 self._set_polarity(index + 1, stop, AMBIGUOUS)
@@ -185,17 +164,19 @@ class _Scopes:
 
     def _may_be_answer(self, index: int) -> bool:
         """Whether the cue may end the previous item: "covid neg chest pain", "PMH: nil chest pain"."""
-        tokens, previous_index = self._tokens, self._skip_delimiters(index - 1, -1)
-        previous = tokens[previous_index]
-        if tokens[index + 1] in (b"for", b":") or tokens[index] not in _RESULT_CUES | {b"nil"}:
+        tokens = self._tokens
+        if tokens[index + 1] in (b"for", b":") or not (
+            tokens[index] in _RESULT_CUES or tokens[index] == b"nil"
+        ):
             return False
-        is_test = is_word(previous) and previous not in ITEM_SEPARATORS | TERMINATORS
+        previous = tokens[previous_index := self._skip_delimiters(index - 1, -1)]
+        is_test = is_word(previous) and previous not in ITEM_SEPARATORS and previous not in TERMINATORS
         return previous in ANSWER_MARKS or (
-            tokens[index] in _RESULT_CUES and is_test and self.polarities[previous_index] != NEGATED
+            tokens[index] in _RESULT_CUES and is_test and self._polarities[previous_index] != NEGATED
         )
 
     def _set_polarity(self, start: int, stop: int, polarity: int) -> None:
-        self.polarities[start:stop] = bytes([polarity]) * (stop - start)
+        self._polarities[start:stop] = bytes([polarity]) * (stop - start)
 
     def _skip_delimiters(self, index: int, step: int) -> int:
         while self._tokens[index] in DELIMITERS:
@@ -232,7 +213,10 @@ class _Scopes:
         return stop
 
     def _find_stop_after(self, words: frozenset[bytes], item: range) -> int | None:
-        return next((index + 1 for index in item if self._tokens[index] in words), None)
+        for index in item:
+            if self._tokens[index] in words:
+                return index + 1
+        return None
 
     def _mark_run_on_clause(self, item: range, is_noun_phrase: bool) -> None:
         """The words of a negated item that follow its first symptom are ambiguous."""
@@ -256,8 +240,10 @@ class _Scopes:
 
     def _is_postfix(self, index: int) -> bool:
         tokens = self._tokens
+        if tokens[index] not in ANSWER_CUES:
+            return False
         is_last = not is_word(tokens[index + 1]) and tokens[index + 1] not in (b":", b"/", b"&")
-        if tokens[index - 1] in ANSWER_MARKS and tokens[index] in ANSWER_CUES:
+        if tokens[index - 1] in ANSWER_MARKS:
             return (
                 is_last or tokens[self._find_item_stop(index + 1)] == tokens[index - 1] != tokens[index + 1]
             )
@@ -395,20 +381,10 @@ class _Scopes:
 
         for step in (-1, 1):
             for position in range(index, index + step * MAX_SCOPE_LENGTH, step):
-                if not 0 <= position < len(self.polarities) or tokens[position] == b"\xff":
+                if not 0 < position < len(tokens) - len(PADDING):
                     break
                 if tokens[position] in SENTENCE_ENDS and not get_side(index):
                     break
                 if tokens[position] in POSITIVE_SIGNS and get_side(position) * get_side(index) >= 0:
                     return True
         return False
-
-
-def compute_polarities(
-    tokens: Sequence[bytes], cue_indices: Iterable[int], is_after_slash: Callable[[int], bool]
-) -> bytearray:
-    """Return each token's polarity. `cue_indices` are those of the tokens in `CUES`, in rising order."""
-    scopes = _Scopes(tokens, is_after_slash)
-    for index in cue_indices:
-        scopes.apply_cue(index)
-    return scopes.polarities

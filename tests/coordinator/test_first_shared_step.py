@@ -1,8 +1,9 @@
-"""A round opens before the coordinator has the tokens to load the shared parts, and so has no shared sum."""
+"""The first round of a coordinator that lacks the shared parts has a shared sum."""
 
 import asyncio
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from peermoe.enrolment.genesis import compute_initial_digests
@@ -12,35 +13,30 @@ from peermoe.model.privacy import PrivacySettings
 from peermoe.model.protocol import SHARED
 from tests.deterministic.failover import find_active
 from tests.deterministic.http_nodes import HttpCoordinator
+from tests.deterministic.restart_loops import ServerByteCounter
 from tests.deterministic.test_allowance_liveness import open_hourly_network, restart_node, wait_for_clinics
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
-
-pytestmark = mark_known_bug("A round can skip its shared step")
 
 
-def check_next_shared_step(network, caplog):
-    state = network.get_context().state
+def check_next_shared_step(network):
+    state, counter = network.get_context().state, ServerByteCounter(network)
     version = state.get_head(SHARED).number
-    network.run_round()
-    skips_step = state.get_head(SHARED).number == version
-    assert skips_step == ("the byte allowance has no room to load them" in caplog.text)
-    network.run_round()
-    assert state.get_head(SHARED).number > version
-    with expect_known_bug():
-        assert not skips_step
+    assert network.run_round().closed_s < 5
+    assert state.get_head(SHARED).number == version + 1
+    assert counter.max_share < 1
 
 
-def test_private_round_after_a_restart_has_a_sum(caplog):
-    with open_hourly_network(5) as network:
+@pytest.mark.parametrize("clinic_count", [3, 5])
+def test_private_round_after_a_restart_has_a_sum(clinic_count):
+    with open_hourly_network(clinic_count) as network:
         restart_node(network, find_active(network))
         wait_for_clinics(network, 60)
         # The private model needs an encoder, so only the reducer has a budget.
         _, sessions = find_active(network).service._epoch
         sessions.shared._budget = PrivacySettings(8, 40, 3)
-        check_next_shared_step(network, caplog)
+        check_next_shared_step(network)
 
 
-def test_round_after_a_model_replacement_has_a_shared_step(monkeypatch, tmp_path, caplog):
+def test_round_after_a_model_replacement_has_a_shared_step(monkeypatch, tmp_path):
     def create_coordinator(*arguments):
         node = HttpCoordinator(*arguments)
         node.create_token_file(tmp_path / node.name)
@@ -59,4 +55,4 @@ def test_round_after_a_model_replacement_has_a_shared_step(monkeypatch, tmp_path
         network.advance_time(2)
         wait_for_clinics(network, 600)
         assert network.get_context().state.genesis.model.seed == 1
-        check_next_shared_step(network, caplog)
+        check_next_shared_step(network)

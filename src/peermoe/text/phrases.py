@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Final
 
-from peermoe.model.builtin.negation import (
+from peermoe.text.negation import (
     DETERMINERS,
     EVENTS,
     ITEM_SEPARATORS,
