@@ -9,13 +9,19 @@ from unittest import mock
 import msgspec
 import pytest
 
+from peermoe.blobs.store import Pin
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
 from peermoe.clinic.coordinator_link import CoordinatorLink
+from peermoe.coordinator.clinic_links import ClinicLinks
+from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import RefusalError
+from peermoe.ledger.promotions import Promotion
 from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.allowance import Allowance
 from peermoe.transport.limiter import ByteLimiter
+from tests.clinic.test_short_hello import create_hello
+from tests.coordinator.test_machine import Driver
 from tests.deterministic.runtime import Process, World
 from tests.transport.nodes import Network, open_network
 
@@ -118,7 +124,62 @@ async def test_optional_messages_wait_for_spare_tokens_and_those_of_a_round_do_n
     while link.connection.send_notification.call_count < 2:
         await asyncio.sleep(0.05)
     session.cancel()
-    link.connection.send_notification.assert_called_with(waiting)
+    link.connection.send_notification.assert_called_with(
+        [control.Problem("download_failed", "last", count=2), waiting[1]]
+    )
+
+
+def open_session(link, has_tokens, hello=None):
+    link._create_hello = lambda: hello or create_hello()
+    link._start_session(mock.Mock(**{"pay_peer.return_value": has_tokens}))
+    return link.connection
+
+
+async def test_problems_are_counted_without_tokens_and_across_sessions():
+    link = CoordinatorLink(CoordinatorDialer(create_endpoint(None)), [])
+    link.report_problem("bad_export", "before any session")
+    for has_tokens in (False, True):
+        open_session(link, has_tokens)
+        link.report_problem("bad_export", "before the Welcome")
+        link._send_optional_messages()
+    connection = open_session(link, False)
+    link.is_welcomed = True
+    for _ in range(6):
+        link.report_problem("bad_export", "without tokens")
+    connection.pay_peer.return_value = True
+    link._send_optional_messages()
+    link._flush_messages()
+    driver = Driver()
+    driver.send_messages("a", *connection.send_notification.call_args.args[0])
+    assert driver.machine._fleet.problem_counts == {"bad_export": 9}
+
+
+async def test_waiting_problem_precedes_the_message_that_resolves_it():
+    link = CoordinatorLink(CoordinatorDialer(create_endpoint(None)), [])
+    connection, link.is_welcomed = open_session(link, False), True
+    link.report_problem("approval_lost", "no fit")
+    link.send_message(served := control.ApprovedServed(Promotion("v1", 1)))
+    link._flush_messages()
+    connection.send_notification.assert_called_with([control.Problem("approval_lost", "no fit"), served])
+
+
+async def test_hello_of_a_holder_with_100000_contributions_arrives_whole():
+    held = [
+        control.Held(Pin(index % 64, 0, f"{index:064x}", f"{index // 64:064}"), 1.0, bytes(8), 9000)
+        for index in range(100_000)
+    ]
+    link = CoordinatorLink(CoordinatorDialer(create_endpoint(None)), [])
+    sent = open_session(link, True, msgspec.structs.replace(create_hello(), held=held)).send_notification
+    sessions = object.__new__(Sessions)
+    vars(sessions).update(
+        _paged_reports={}, _models_digest="", _core=mock.Mock(), _open_session=(open_call := mock.Mock())
+    )
+    links, connection = ClinicLinks(mock.Mock(), mock.Mock()), mock.Mock()
+    links.start_epoch(1, sessions)
+    for call in sent.call_args_list:
+        links.handle_notification(connection, msgspec.msgpack.encode(call.args[0]))
+    ((_, hello),) = (call.args for call in open_call.call_args_list)
+    assert hello.held == held
 
 
 async def test_optional_message_uses_the_tokens_that_precede_a_rounds_opening():

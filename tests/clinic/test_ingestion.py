@@ -1,3 +1,9 @@
+import asyncio
+from unittest import mock
+
+import pytest
+
+from peermoe.clinic.ingestion import NoteIngestion
 from tests.support.cluster import COORDINATOR, LocalCluster
 
 
@@ -30,3 +36,25 @@ def test_clinic_trains_while_it_encodes_an_archive_and_shows_its_progress(tmp_pa
         result = page["rounds"][0]["clinics"][name]
         assert result["included_count"] == result["contribution_count"] > 0
         assert "encoding" in cluster.get_json(name, "/v1/status")["note_progress"]
+
+
+@pytest.mark.parametrize(("poll_cpu_times", "expected_s"), [([0.001, 0.3, 0.001], 1.0), ([0.3] * 4, 30.0)])
+async def test_only_repeatedly_slow_listings_lengthen_the_poll_interval(poll_cpu_times, expected_s):
+    context, exports = mock.Mock(), mock.Mock(is_idle=True, **{"poll_notes.return_value": None})
+    context.environment.create_worker().run_function = mock.AsyncMock(side_effect=lambda job: job())
+    ingestion, remaining, cpu_s = NoteIngestion(context, None, exports, True, None), list(poll_cpu_times), 0.0
+
+    def poll_notes(_):
+        nonlocal cpu_s
+        if not remaining:
+            raise asyncio.CancelledError
+        cpu_s += remaining.pop(0)
+
+    exports.poll_notes = poll_notes
+    with (
+        mock.patch("time.thread_time", lambda: cpu_s),
+        mock.patch("asyncio.sleep") as sleep,
+        pytest.raises(asyncio.CancelledError),
+    ):
+        await ingestion.follow_exports(lambda: 0)
+    assert max(call.args[0] for call in sleep.call_args_list) == pytest.approx(expected_s)

@@ -37,6 +37,7 @@ PUBLIC_FIELDS = {
     "ApprovedServed": "promotion",
     "Unreachable": "names",
     "Connected": "evidence",
+    "HeldPage": "frame",
     "OpenSession": "frame",
     "Digests": "frame",
     "CompressedFrame": "frame",

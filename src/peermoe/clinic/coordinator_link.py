@@ -17,6 +17,7 @@ from peermoe.ledger.losses import Evidence
 from peermoe.protocol import link
 from peermoe.protocol.control import (
     AdoptModel,
+    ApprovedServed,
     ClinicMessage,
     CoordinatorMessage,
     Declaration,
@@ -27,7 +28,7 @@ from peermoe.protocol.control import (
     RoundOpen,
     Welcome,
 )
-from peermoe.protocol.short_hello import abbreviate_hello
+from peermoe.protocol.short_hello import abbreviate_hello, split_hello
 from peermoe.protocol.withholding import MessageFilter, withhold_fields
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.transport.allowance import HANDSHAKE_BYTES
@@ -94,7 +95,7 @@ class CoordinatorLink:
     ) -> None:
         self._create_hello = create_hello
         self.dialer.follow_active(self._addresses, create_evidence, self._start_session)
-        while await self.changed.wait_until(lambda: self._optional_messages):
+        while await self.changed.wait_until(lambda: self.connection and self._optional_messages):
             # A backlog's declarations share a frame and a commit.
             await asyncio.sleep(STALL_S / 2 if len(self._optional_messages) > 1 else 2 * TICK_S)
             self._send_optional_messages()
@@ -185,20 +186,31 @@ class CoordinatorLink:
             raise RefusalError("coordinator_unreachable", message)
 
     def send_message(self, message: ClinicMessage, delay_s: float = _BATCH_DELAY_S) -> None:
-        """Send within `delay_s`, unless the limiter delays it. Senders repeat their messages on Welcome."""
-        if self.connection is None:
+        """Send within `delay_s`, unless the limiter delays it. Senders repeat their messages on Welcome,
+        except for a `Problem`, which waits for the next session."""
+        if self.connection is None and not isinstance(message, Problem):
             return
         if self._filter:
             if (filtered := self._filter.filter_message(message)) is None:
                 return
             message = filtered
-        if (key := _get_optional_key(message)) is not None and (
-            key in self._optional_messages or not self._pay_for_message(self.connection, message)
+        if isinstance(message, ApprovedServed) and "approval_lost" in self._optional_messages:
+            # The coordinator would show that problem again if it arrived after its resolution.
+            self._queue_message(self._optional_messages.pop("approval_lost"), delay_s)
+        if (key := _get_optional_key(message)) is None or (
+            self.connection
+            and key not in self._optional_messages
+            and self._pay_for_message(self.connection, message)
         ):
-            self._optional_messages[key] = message
-            self.changed.notify_waiters()
-        else:
             self._queue_message(message, delay_s)
+        else:
+            self._defer_message(key, message)
+
+    def _defer_message(self, key: Hashable, message: ClinicMessage) -> None:
+        if isinstance(message, Problem) and isinstance(earlier := self._optional_messages.get(key), Problem):
+            message = msgspec.structs.replace(message, count=earlier.count + message.count)
+        self._optional_messages[key] = message
+        self.changed.notify_waiters()
 
     def discard_declaration(self, declaration: Declaration) -> None:
         """Its submission has ended, so a `Declare` that still waits for tokens is not sent."""
@@ -268,11 +280,18 @@ class CoordinatorLink:
 
     def _start_session(self, connection: Connection | None) -> None:
         self.connection, self.is_welcomed, self._is_hello_declined = connection, False, False
+        unsent = [*self._queue, *self._optional_messages.values()]
         self._queue, self._optional_messages, self._declared = [], {}, set()
+        for message in unsent:
+            if isinstance(message, Problem):
+                self._defer_message(message.code, message)
         self.changed.notify_waiters()
         if connection:
             self._filter, hello = self._filter and MessageFilter(), self._create_hello()
             short, self._hello_digests = abbreviate_hello(withhold_fields(hello) if self._filter else hello)
+            short, pages = split_hello(short)
+            for page in pages:
+                connection.send_notification(link.HeldPage(link.compress_frame(page)))
             connection.send_notification(link.OpenSession(link.compress_frame(short)))
 
     def _flush_messages(self) -> None:

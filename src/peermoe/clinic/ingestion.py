@@ -7,6 +7,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, TypeVar, cast
@@ -105,7 +106,8 @@ class NoteIngestion:
         self._context = context
         self._trainer = trainer
         self._exports = exports
-        self._idle_poll_cpu_s = 0.0
+        # Their minimum is the cost of a listing. Any one may include a garbage collection of the process.
+        self._idle_poll_cpu_times = deque([0.0], maxlen=3)
         self._is_training = is_training
         self._health = health
         self._worker = context.environment.create_worker("ingestion", niceness=_NICENESS)
@@ -120,7 +122,7 @@ class NoteIngestion:
             if exports and (snapshot := exports.poll_notes(self.progress.report_progress)):
                 loop.call_soon_threadsafe(self._handle_snapshot, snapshot)
             elif exports and exports.is_idle:
-                self._idle_poll_cpu_s = time.thread_time() - start_cpu_s
+                self._idle_poll_cpu_times.append(time.thread_time() - start_cpu_s)
 
         if exports:
             await self._run_job(poll_notes)
@@ -153,7 +155,7 @@ class NoteIngestion:
                     next_rotation_at = time.monotonic() + cpu_s / _ROTATION_CPU_SHARE
             else:
                 self._confirm_deletion()
-                await asyncio.sleep(max(_POLL_INTERVAL_S, self._idle_poll_cpu_s / _POLL_CPU_SHARE))
+                await asyncio.sleep(max(_POLL_INTERVAL_S, min(self._idle_poll_cpu_times) / _POLL_CPU_SHARE))
             await self.read_exports()
 
     async def prepare_notes(

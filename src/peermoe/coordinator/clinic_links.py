@@ -48,6 +48,10 @@ class ClinicLinks:
                 self._get_sessions().handle_notification(
                     connection, link.decompress_frame(frame, self.max_frame_bytes)
                 )
+            case link.HeldPage(frame):
+                self._get_sessions().handle_held_page(
+                    connection, link.decompress_frame(frame, self.max_frame_bytes)
+                )
             case link.OpenSession(frame):
                 self._get_sessions().handle_hello(
                     connection, link.decompress_frame(frame, self.max_frame_bytes)

@@ -44,8 +44,8 @@ logger = logging.getLogger(__name__)
 
 # Anyone can connect, so the number and the lifetime of connections are bounded.
 _MAX_CONNECTION_COUNT: Final = 256
-# A coordinator's request may name a whole roster.
-_MAX_OPERATOR_BYTES: Final = 16 << 20
+# A node's request has a fixed size, and may be read before its sender is authenticated.
+_MAX_NODE_BYTES: Final = 1 << 16
 _DIAGNOSTIC_PATHS: Final = ("/v1/network", "/v1/probes")
 _STATUS_BY_CODE: Final = {
     "bad_request": 400,
@@ -275,16 +275,16 @@ class EnrolmentListener:
 
     async def _change_invitations(self, request: web.Request) -> web.Response:
         self._authenticate_coordinator(request)
-        body = await decode_body(request, messages.InvitationRequest, _MAX_OPERATOR_BYTES)
+        body = await decode_body(request, messages.InvitationRequest)
         return create_json_response(await self._registrar.change_invitations(body))
 
     async def _commit_offline_changes(self, request: web.Request) -> web.Response:
         self._authenticate_coordinator(request)
-        await self._registrar.commit_changes(await decode_body(request, OfflineChanges, _MAX_OPERATOR_BYTES))
+        await self._registrar.commit_changes(await decode_body(request, OfflineChanges))
         return create_json_response({})
 
     async def _describe_network(self, request: web.Request) -> web.Response:
-        query = await decode_body(request, messages.NetworkQuery)
+        query = await decode_body(request, messages.NetworkQuery, _MAX_NODE_BYTES)
         if query.token is None:
             self._authenticate_node(request)
         else:
@@ -306,7 +306,7 @@ class EnrolmentListener:
         return create_json_response(description)
 
     async def _enrol_clinic(self, request: web.Request) -> web.Response:
-        body = await decode_body(request, messages.EnrolmentRequest)
+        body = await decode_body(request, messages.EnrolmentRequest, _MAX_NODE_BYTES)
         return create_json_response(await self._registrar.enrol_clinic(body))
 
     async def _renew_certificate(self, request: web.Request) -> web.Response:
@@ -315,12 +315,15 @@ class EnrolmentListener:
         return create_json_response(certificate)
 
     async def _add_key(self, request: web.Request) -> web.Response:
-        identity, body = self._authenticate_node(request)[0], await decode_body(request, messages.KeyRequest)
+        identity, body = (
+            self._authenticate_node(request)[0],
+            await decode_body(request, messages.KeyRequest, _MAX_NODE_BYTES),
+        )
         return create_json_response(await self._registrar.add_key(identity, body.signing_request))
 
     async def _revoke_other_keys(self, request: web.Request) -> web.Response:
         identity = self._authenticate_node(request)[0]
-        body = await decode_body(request, messages.RotationRequest)
+        body = await decode_body(request, messages.RotationRequest, _MAX_NODE_BYTES)
         event = EnrolmentDecided(tuple(self._registrar.list_rotation_records(identity)))
         actor = identity.name + (f" ({body.user})" if body.user else "")
         self._service.get_core().send_event(Attributed(event, actor, body.reason))
@@ -330,7 +333,7 @@ class EnrolmentListener:
     async def _probe_port(self, request: web.Request) -> web.Response:
         """Only the caller's own IP address is dialled, so that a member cannot scan other hosts."""
         self._authenticate_node(request)
-        port = (await decode_body(request, messages.ProbeRequest)).port
+        port = (await decode_body(request, messages.ProbeRequest, _MAX_NODE_BYTES)).port
         try:
             async with limit_running_time(OPERATION_TIMEOUT_S / 2):
                 (await connect_socket(format_address(_get_remote_host(request), port))).close()

@@ -74,6 +74,8 @@ class Sessions:
         self._wait_for_commit = wait_for_commit
         self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._expansions: dict[Connection, HelloExpansion] = {}
+        # The reports that have preceded each connection's Hello.
+        self._paged_reports: dict[Connection, list[control.Held]] = {}
         self._loop = asyncio.get_running_loop()
         # This exchange has no local blobs, and only the shared reducer starts transfers on it or offers any.
         self._exchange = BlobExchange(
@@ -125,8 +127,15 @@ class Sessions:
             raise RefusalError("bad_request", "the first message must be Hello")
         self._inbox.add_messages(connection, messages)
 
+    def handle_held_page(self, connection: Connection, body: bytes) -> None:
+        if connection not in self._paged_reports:
+            self._paged_reports[connection] = []
+            connection.closed.add_done_callback(lambda _: self._paged_reports.pop(connection, None))
+        self._paged_reports[connection] += msgspec.msgpack.decode(body, type=list[control.Held])
+
     def handle_hello(self, connection: Connection, body: bytes) -> None:
         short = msgspec.msgpack.decode(body, type=ShortHello)
+        short.hello.held.extend(self._paged_reports.pop(connection, ()))
         if short.hello.models_digest != self._models_digest:
             self._tasks.start_task(self._send_model(connection))
             return

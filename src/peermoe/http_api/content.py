@@ -20,6 +20,8 @@ T = TypeVar("T")
 PARSER_ERRORS = (HttpProcessingError, web.RequestPayloadError)
 # A body has stalled if at most this much of it arrives in `HTTP_TIMEOUT_S`.
 _MIN_PROGRESS_BYTES = 32 << 10
+# An operator's request may name every clinic, or describe a model with its whole vocabulary.
+_MAX_JSON_BYTES = 16 << 20
 # By a connection's task: the size of its current response, once the handler has streamed all of it.
 streamed_sizes: WeakKeyDictionary[asyncio.Task[None], int] = WeakKeyDictionary()
 
@@ -73,7 +75,7 @@ def create_body_error(cause: BaseException) -> RefusalError:
     return RefusalError("bad_request", f"the body is malformed or incomplete ({type(cause).__name__})")
 
 
-async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = 1 << 16) -> T:
+async def decode_body(request: web.Request, body_type: type[T], max_bytes: int = _MAX_JSON_BYTES) -> T:
     return decode_json(await read_body(request, max_bytes), body_type)
 
 

@@ -38,11 +38,14 @@ class Release(msgspec.Struct, frozen=True):
     lineages: list[ReleasedLineage]
     model_id: str = FOUNDING_MODEL_ID
 
-    def find_digest(self, expert: int, clinic: str) -> str | None:
-        """Return that of the cohort which `clinic` was in."""
-        items = [item for item in self.lineages if item.expert == expert]
-        own = [item for item in items if clinic in item.clinics]
-        return next((item.digest for item in own or items if own or item.lineage == expert), None)
+    def map_cohort_digests(self, expert: int) -> dict[str, str]:
+        """Map each clinic to its cohort's digest. The empty name stands for the root lineage's clinics."""
+        return {
+            name: item.digest
+            for item in self.lineages
+            if item.expert == expert
+            for name in (("",) if item.lineage == expert else item.clinics)
+        }
 
 
 class ReleaseIndex(msgspec.Struct):

@@ -181,7 +181,10 @@ class Health(_Message, frozen=True):
 
 class Problem(_Message, frozen=True):
     code: Annotated[str, Meta(max_length=40)]
+    # That of the last occurrence.
     message: ShortText
+    # Of the occurrences since the previous message with this code.
+    count: Count = 1
 
 
 class Unreachable(_Message, frozen=True):

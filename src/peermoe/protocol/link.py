@@ -41,6 +41,12 @@ class CompressedFrame(_LinkMessage, frozen=True):
     frame: bytes
 
 
+class HeldPage(_LinkMessage, frozen=True):
+    """A compressed list of reports that belong to the Hello of the next `OpenSession`."""
+
+    frame: bytes
+
+
 class OpenSession(_LinkMessage, frozen=True):
     """The clinic's answer to `Active`: a compressed `ShortHello`."""
 
@@ -71,7 +77,7 @@ class ImportApiTokens(msgspec.Struct, frozen=True, array_like=True, tag=True):
     token_set: TokenSet
 
 
-ClinicLinkMessage = Connected | OpenSession | Digests | CompressedFrame
+ClinicLinkMessage = Connected | HeldPage | OpenSession | Digests | CompressedFrame
 CoordinatorLinkMessage = Active | Standby | RequestDigests | CompressedFrame | ApiTokens
 
 

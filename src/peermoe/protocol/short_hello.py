@@ -14,6 +14,8 @@ from peermoe.protocol.control import Held, Hello
 
 # In hexadecimal digits. A collision costs only a request, because `ShortHello.checksum` reveals it.
 _PREFIX_LENGTH: Final = 4
+# A contribution's report takes at most 500 bytes, so a page is far below the limit of a frame.
+_PAGE_LENGTH: Final = 4096
 
 _Prefix = Annotated[str, msgspec.Meta(max_length=_PREFIX_LENGTH)]
 
@@ -50,6 +52,13 @@ def abbreviate_hello(hello: Hello) -> tuple[ShortHello, list[str]]:
         [sizes[pin] if hello.capacity_bytes else 0 for pin in pins],
         _compute_checksum(digests),
     ), digests
+
+
+def split_hello(short: ShortHello) -> tuple[ShortHello, list[list[Held]]]:
+    """Return `short` with at most one page of contributions, and the other pages."""
+    held = short.hello.held
+    pages = [held[start : start + _PAGE_LENGTH] for start in range(_PAGE_LENGTH, len(held), _PAGE_LENGTH)]
+    return replace(short, hello=replace(short.hello, held=held[:_PAGE_LENGTH])), pages
 
 
 class HelloExpansion:

@@ -96,6 +96,8 @@ class Fleet:
         self.capacities: dict[str, float] = {}
         self.held_bytes: Counter[str] = Counter()
         self.problem_counts: Counter[str] = Counter()
+        # Rises whenever a member's `served_versions` or `served_promotion` changes.
+        self.serving_revision = 0
         self.domains = FailureDomains(outbox, self.can_hold)
 
     def connect_member(self, name: str, hello: Hello) -> Member:
@@ -114,12 +116,21 @@ class Fleet:
             self.capacities[name] = hello.capacity_bytes
         if hello.joined_sequence is None:
             member.served_versions.clear()
-            member.served_promotion, member.missed_round_count = None, 0
+            self.record_served_promotion(member, None)
+            member.missed_round_count = 0
             member.is_leaving, member.is_stalled, member.disk_full_until = False, False, -math.inf
         while member.connected_names:
             self.members[member.connected_names.pop()].connected_names.remove(name)
         self.last_connected_at = member.connected_at = self.now
         return member
+
+    def record_served_versions(self, member: Member, versions: dict[int, int]) -> None:
+        member.served_versions.update(versions)
+        self.serving_revision += 1
+
+    def record_served_promotion(self, member: Member, promotion: Promotion | None) -> None:
+        member.served_promotion = promotion
+        self.serving_revision += 1
 
     def update_isolation(self) -> None:
         reports = {
@@ -184,10 +195,12 @@ class Fleet:
         """Without the storage peers, which neither train nor serve."""
         return [member for member in self.members.values() if member.is_live and not member.is_storage]
 
-    def record_problem(self, member: Member, round_number: int, code: str, message: str) -> None:
+    def record_problem(
+        self, member: Member, round_number: int, code: str, message: str, count: int = 1
+    ) -> None:
         # The limit keeps a faulty clinic from growing the table with invented codes.
         is_counted = code in self.problem_counts or len(self.problem_counts) < 100
-        self.problem_counts[code if is_counted else "other"] += 1
+        self.problem_counts[code if is_counted else "other"] += count
         # `health` has the current state of the exports, so that a repair clears it.
         if code == "approval_lost":
             member.lost_approval = f"{code}: {message}"

@@ -384,7 +384,7 @@ class CoordinatorMachine:
         match message:
             case control.Served():
                 self._check_experts(message.versions)
-                member.served_versions.update(message.versions)
+                self._fleet.record_served_versions(member, message.versions)
                 member.current_round = max(member.current_round, message.current_round or 0)
                 self._scheduler.handle_served(name, message)
             case control.Intent():
@@ -415,7 +415,9 @@ class CoordinatorMachine:
             case control.Discarded():
                 self._context.holdings.handle_discarded(name, message.pins)
             case control.Problem():
-                self._fleet.record_problem(member, self._state.round_number, message.code, message.message)
+                self._fleet.record_problem(
+                    member, self._state.round_number, message.code, message.message, message.count
+                )
             case control.Unreachable():
                 connections.record_unreachable_peers(self._context, name, message.names)
             case control.Health():
@@ -425,7 +427,8 @@ class CoordinatorMachine:
             case control.AdoptPromotion():
                 promotions.adopt_promotion(self._context, name, message)
             case control.ApprovedServed():
-                member.served_promotion, member.lost_approval = message.promotion, None
+                self._fleet.record_served_promotion(member, message.promotion)
+                member.lost_approval = None
             case control.Leave():
                 member.is_leaving = True
                 self._context.holdings.unchecked_clinics.add(name)

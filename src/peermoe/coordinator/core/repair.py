@@ -273,7 +273,7 @@ class Repairer:
         if sources := sorted(filter(self._fleet.can_send_copies, confirmed), key=blob.author.__eq__):
             return sources
         is_initial = blob.digest == self._state.genesis.initial_digests[blob.expert]
-        serving = set(self.replicas.iterate_serving_clinics(blob))
+        serving = set(self.replicas.serving.list_clinics(blob))
         return [
             member.name
             for member in (self._fleet.list_live_members() if is_initial or serving else ())

@@ -1,16 +1,16 @@
 """Tracks which live blobs lack holders of record that are live and have reported them."""
 
 from collections.abc import Collection, Iterable, Iterator
-from itertools import chain
+from itertools import chain, islice
 from typing import NamedTuple
 
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.key_shares import find_staying_keepers, is_protected
 from peermoe.coordinator.core.saves import get_pending_pin
+from peermoe.coordinator.core.serving_index import ServingIndex
 from peermoe.ledger import records
 from peermoe.ledger.live_blobs import LiveBlob, describe_blob, list_live_blobs
 from peermoe.ledger.pending import Pending
-from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Version
 
 _COPY_COUNT, _RELEASED_COPY_COUNT = 2, 3
@@ -39,6 +39,7 @@ class ReplicaIndex:
     def __init__(self, context: Context) -> None:
         # Rises whenever an inbound clinic has become live.
         self.return_count = 0
+        self.serving = ServingIndex(context.state, context.fleet)
         self._context = context
         self._state = context.state
         self._fleet = context.fleet
@@ -51,11 +52,17 @@ class ReplicaIndex:
         self._unscanned_experts = set(context.state.versions)
         # Those with a blob that the return of any inbound clinic may give a better set of holders.
         self._improvable_experts: set[int] = set()
+        # Up to three clinics that could store a further copy at the last `list_deficits`.
+        self._accepting_names: set[str] = set()
         context.outbox.on_record = self._handle_record
 
     def list_deficits(self) -> list[Deficit]:
         """Return every blob with too few live, confirmed holders, without any grace period."""
-        holdings = self._context.holdings
+        holdings, accepting = (
+            self._context.holdings,
+            filter(self._fleet.can_accept, self._fleet.inbound_names),
+        )
+        self._accepting_names = set(islice(accepting, _RELEASED_COPY_COUNT))
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
         experts = self._unscanned_experts | holdings.unchecked_experts
         self._unscanned_experts, holdings.unchecked_experts = set(), set()
@@ -86,14 +93,14 @@ class ReplicaIndex:
                 self._unscanned_experts.add(blob.expert)
 
     def list_under_replicated(self) -> list[str]:
-        return _describe_deficits(filter(self._is_counted, self.list_deficits()))
+        return _describe_deficits(self._list_counted_deficits())
 
     def list_lost(self) -> list[str]:
         return _describe_deficits(deficit for deficit in self.list_deficits() if deficit.is_lost)
 
     def list_destroyed(self) -> list[str]:
         """Return the lost heads, unmerged contributions and versions of named releases."""
-        return _describe_deficits(d for d in self.list_deficits() if d.is_lost and self._is_counted(d))
+        return _describe_deficits(deficit for deficit in self._list_counted_deficits() if deficit.is_lost)
 
     def find_lost_versions(self) -> set[tuple[int, str]]:
         """Return the expert and the digest of each retained or released version without any copy."""
@@ -155,33 +162,11 @@ class ReplicaIndex:
         """A release gets its third copy wherever a third clinic has one or can store one."""
         if not blob.is_released or self._state.retention_limit is not None:
             return _COPY_COUNT
-        names, fleet = set(filter(self.is_eligible, self.find_reporters(blob))), self._fleet
-        for name in fleet.inbound_names:
-            if len(names) >= _RELEASED_COPY_COUNT:
-                break
-            if fleet.can_accept(name):
-                names.add(name)
+        names = self._accepting_names.union(filter(self.is_eligible, self.find_reporters(blob)))
         return min(max(len(names), _COPY_COUNT), _RELEASED_COPY_COUNT)
 
     def needs_other_domain(self, blob: LiveBlob, count: int) -> bool:
         return self._fleet.domains.needs_other_domain(blob.holders, blob.author, count)
-
-    def iterate_serving_clinics(self, blob: LiveBlob) -> Iterator[str]:
-        """Yield the clinics, live or not, that serve weights with this blob in either channel."""
-        state, expert = self._state, blob.expert
-        if not blob.is_package:
-            return
-        versions = [item for item in state.list_versions(expert) if item.blob_digest == blob.digest]
-        numbers = {version.number for version in versions}
-        released = {version.digest for version in versions if isinstance(version, ReleasedVersion)}
-        for name, member in self._fleet.members.items():
-            promotion = member.served_promotion
-            release = state.releases.by_name.get(promotion.release) if promotion and released else None
-            if name in state.joined_sequences and (
-                member.served_versions.get(expert) in numbers
-                or (release and release.find_digest(expert, name) in released)
-            ):
-                yield name
 
     def is_lost(self, blob: LiveBlob) -> bool:
         """Initial weights that have had no holder yet are not lost."""
@@ -189,7 +174,7 @@ class ReplicaIndex:
             return False
         if blob.contribution:
             return self._context.holdings.is_contribution_lost(blob.contribution)
-        return not (self.find_reporters(blob) or any(self.iterate_serving_clinics(blob)))
+        return not (self.find_reporters(blob) or self.serving.list_clinics(blob))
 
     def is_version_lost(self, lineage: int, version: Version) -> bool:
         if self._state.is_seeded(version):
@@ -259,19 +244,23 @@ class ReplicaIndex:
             return None
         return Deficit(blob, self.is_lost(blob), not reporters or len(eligible) >= count, count)
 
-    def _is_counted(self, deficit: Deficit) -> bool:
+    def _list_counted_deficits(self) -> list[Deficit]:
         """What is lost counts until it is replaced or retired, or the operator deletes its named release."""
-        blob, releases = deficit.blob, self._state.releases
-        return (
-            not deficit.is_lost
-            or blob.is_merge_input
-            or any(
-                item.expert == blob.expert and item.digest == blob.version.digest
-                for release in releases.by_name.values()
-                if blob.version and blob.is_released and not release.is_daily
-                for item in release.lineages
-            )
-        )
+        deficits = self.list_deficits()
+        releases = self._state.releases.by_name.values() if any(item.is_lost for item in deficits) else ()
+        named = {
+            (item.expert, item.digest)
+            for release in releases
+            if not release.is_daily
+            for item in release.lineages
+        }
+        return [
+            deficit
+            for deficit in deficits
+            if not deficit.is_lost
+            or (blob := deficit.blob).is_merge_input
+            or (blob.version and blob.is_released and (blob.expert, blob.version.digest) in named)
+        ]
 
 
 def _describe_deficits(deficits: Iterable[Deficit]) -> list[str]:
