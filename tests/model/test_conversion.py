@@ -7,12 +7,19 @@ import numpy as np
 import pytest
 
 from peermoe.clinic.earlier_notes import convert_notes, convert_predictions
-from peermoe.columns import Record
+from peermoe.columns import Record, create_record
 from peermoe.columns.declaration import parse_declaration
 from peermoe.columns.record import Cell
 from peermoe.data.notes import Notes
 from peermoe.errors import InputError
-from peermoe.model.conversion import check_units, convert_tensors, keeps_encoding, keeps_weights
+from peermoe.model.builtin.column_statistics import FITTED
+from peermoe.model.conversion import (
+    assign_term_indices,
+    check_units,
+    convert_tensors,
+    keeps_encoding,
+    keeps_weights,
+)
 from peermoe.model.prediction import ABSTAINED, Predictions
 from peermoe.model.protocol import SHARED
 from peermoe.model.registry import create_spec, load_model, set_training_options
@@ -32,6 +39,42 @@ def test_rows_follow_the_names_of_labels_and_of_columns():
         np.testing.assert_array_equal(converted[name][[0, 2]], tensors[name][[2, 0]])
         assert not converted[name][1].any()
     np.testing.assert_array_equal(converted["prototypes"], tensors["prototypes"])
+
+
+def list_column_terms(spec):
+    """Return the terms that the trainer of `spec` derives from an extreme value of each column."""
+    model, terms = load_model(spec), {}
+    shared = dict(model.create_initial_weights(SHARED))
+    shared["column_counts"] = np.full_like(shared["column_counts"], FITTED)
+    shared["column_quantiles"] = shared["column_quantiles"] + np.linspace(4, 5, 11, dtype=np.float32)
+
+    def route_record(cells):
+        batch = model.create_trainer("").route_texts([Record("cough", cells)], shared)
+        return set(batch.trainer_batch.terms.hashes.tolist())
+
+    for cell in create_record(spec.get_columns(), ["cough", *["90" for _ in spec.columns[1:]]]).cells:
+        terms[cell.column] = route_record((cell,)) - route_record(())
+    return terms
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_terms_follow_a_column_through_any_changes(seed):
+    generator, names = np.random.default_rng(seed), ["spo2", "troponin", "lactate", "distance", "crp"]
+    spec = create_builtin_spec("ab", names[:3])
+    for _ in range(6):
+        old, columns = spec, generator.permutation(names)[: generator.integers(1, 6)].tolist()
+        spec = assign_term_indices(old, create_builtin_spec("ab", columns))
+        old_terms, new_terms = list_column_terms(old), list_column_terms(spec)
+        for name, terms in new_terms.items():
+            assert terms
+            assert terms == old_terms.get(name, terms)
+            assert all(terms.isdisjoint(old_terms[other]) for other in old_terms.keys() - {name})
+
+
+def test_unchanged_columns_keep_the_spec_of_their_network():
+    spec = create_builtin_spec("ab", "xyz")
+    assert assign_term_indices(spec, spec) == spec
+    assert [column.term_index for column in spec.list_indexed_columns()[1:]] == [0, 1, 2]
 
 
 @pytest.mark.parametrize("label_count", [24, 64])

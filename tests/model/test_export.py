@@ -60,7 +60,7 @@ def test_invalid_file_is_named(tmp_path, parts):
     valid = write_model_file(spec, shared, {})
     for content, message in [
         (valid[:-1], "cannot read model file"),
-        (safetensors.numpy.save({}, {"peermoe_format_version": "3"}), "peermoe_format_version is 3"),
+        (safetensors.numpy.save({}, {"peermoe_format_version": "4"}), "peermoe_format_version is 4"),
         (safetensors.numpy.save({"a": np.zeros(1)}), "peermoe_format_version is absent"),
         (valid, r"has the tensors \{\} under 'experts\."),
     ]:

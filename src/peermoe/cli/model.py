@@ -19,7 +19,7 @@ from peermoe.enrolment.genesis import ModelSettings, compute_initial_digests
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import ModelDescription
 from peermoe.model.acuity import find_urgent_indices
-from peermoe.model.conversion import check_replaceable, keeps_weights, list_changes
+from peermoe.model.conversion import assign_term_indices, check_replaceable, keeps_weights, list_changes
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import OPTIONS_TYPES, PACKAGED_MODELS, set_training_options
 
@@ -76,7 +76,7 @@ def replace_model(
         overrides["columns"] = declare_columns(text_column or (old.columns or ())[:1], column or (), {})
     settings = _inherit_settings(old, overrides)
     spec = settings.create_spec()
-    spec = msgspec.structs.replace(spec, columns=spec.columns or old.columns)
+    spec = assign_term_indices(old, msgspec.structs.replace(spec, columns=spec.columns or old.columns))
     if old.list_urgent_indices() and not spec.list_urgent_indices():
         if find_urgent_indices(spec.labels[:3]):
             spec = msgspec.structs.replace(spec, extends_acuity=True)

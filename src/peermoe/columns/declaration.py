@@ -26,6 +26,8 @@ class Column(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True):
     local_unit: str = ""
     # True if the network predates declarations; see `migration.py`.
     is_migrated: bool = False
+    # Set only by `ModelSpec.list_indexed_columns`.
+    term_index: int | None = None
 
     @property
     def has_numbers(self) -> bool:

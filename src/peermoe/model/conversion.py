@@ -1,11 +1,14 @@
 """Decides which weights fit a replacing model, and moves them into its tensors."""
 
+import zlib
 from collections.abc import Sequence
 from typing import Final
 
 import msgspec
 import numpy as np
 
+from peermoe.columns.declaration import Column
+from peermoe.columns.quantities import remove_separators
 from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.builtin.column_statistics import TENSOR_PREFIX as COLUMN_PREFIX
@@ -26,6 +29,8 @@ _LABEL_TENSORS: Final = (
     "initial_head_bias",
 )
 _MAX_VALUE_LENGTH: Final = 200
+# Above every column's position, and small enough that 256 terms for each index fit in 32 bits.
+_DERIVED_TERM_INDICES: Final = range(1 << 8, (1 << 24) - 1)
 
 
 def keeps_weights(old: ModelSpec, new: ModelSpec) -> bool:
@@ -41,6 +46,28 @@ def keeps_weights(old: ModelSpec, new: ModelSpec) -> bool:
     if old.fingerprint and new.fingerprint:
         is_same_input &= old.fingerprint.input_digest == new.fingerprint.input_digest
     return is_same_input and (old.name, old.seed) == (new.name, new.seed)
+
+
+def assign_term_indices(old: ModelSpec, new: ModelSpec) -> ModelSpec:
+    """Return `new`, in which each column of `old` keeps its terms, and every other column has new ones."""
+    if new.name not in PACKAGED_MODELS:
+        return new
+    old_columns, indices = old.list_indexed_columns()[1:], list[int]()
+    for column in new.get_columns()[1:]:
+        index = next((item.term_index for item in old_columns if _is_same_column(item, column)), None)
+        checksum = zlib.crc32(column.format_declaration().encode())
+        while index is None:
+            index = _DERIVED_TERM_INDICES[checksum % len(_DERIVED_TERM_INDICES)]
+            if index in (*indices, *(item.term_index for item in old_columns)):
+                index, checksum = None, checksum + 1
+        indices.append(index)
+    is_positional = indices == list(range(len(indices)))
+    return msgspec.structs.replace(new, term_indices=msgspec.UNSET if is_positional else tuple(indices))
+
+
+def _is_same_column(old: Column, new: Column) -> bool:
+    is_same_type = old.type == new.type or old.is_migrated
+    return is_same_type and remove_separators(old.name) == remove_separators(new.name)
 
 
 def keeps_encoding(old: ModelSpec, new: ModelSpec, expert: int) -> bool:

@@ -20,9 +20,8 @@ from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, V
 from peermoe.model.registry import PACKAGED_MODELS, add_column_names, load_model
 from peermoe.model.tensor_file import FileContent, TensorFile, stream_tensor_file
 
-FORMAT_VERSION: Final = 2
-# It has no column declarations, which a reader of this version would ignore.
-_UNDECLARED_FORMAT_VERSION: Final = 1
+# Version 2 adds `declarations` to the spec, and version 3 `term_indices`. Earlier readers ignore them.
+FORMAT_VERSION: Final = 3
 _BATCH_LENGTH: Final = 4096
 _PERSONAL_PREFIX: Final = "personal."
 
@@ -62,7 +61,7 @@ def stream_model_file(
     # Another site's numbers are in the network's units, or in those that it declares.
     spec = spec.remove_local_units() if personal is None else spec
     metadata = {
-        "peermoe_format_version": str(FORMAT_VERSION if spec.declarations else _UNDECLARED_FORMAT_VERSION),
+        "peermoe_format_version": str(FORMAT_VERSION if spec.term_indices else 2 if spec.declarations else 1),
         "spec": msgspec.json.encode(inline_frozen_shapes(spec)).decode(),
         "versions": msgspec.json.encode(versions).decode(),
     }
@@ -92,10 +91,10 @@ class ModelFile:
             self._file = TensorFile(path)
             metadata = self._file.metadata
             format_version = metadata.get("peermoe_format_version")
-            if format_version not in (str(_UNDECLARED_FORMAT_VERSION), str(FORMAT_VERSION)):
+            if format_version not in [str(number) for number in range(1, FORMAT_VERSION + 1)]:
                 raise InputError(
-                    f"{path} is not a peermoe export of format version {_UNDECLARED_FORMAT_VERSION} "
-                    f"or {FORMAT_VERSION} (its peermoe_format_version is {format_version or 'absent'})"
+                    f"{path} is not a peermoe export of format version 1 to {FORMAT_VERSION} "
+                    f"(its peermoe_format_version is {format_version or 'absent'})"
                 )
             self._file.verify_header()
             self.spec = msgspec.json.decode(metadata.get("spec", ""), type=ModelSpec)

@@ -72,6 +72,9 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     columns: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The type and unit of each of `columns[1:]`. Unset before 0.3.0.
     declarations: tuple[Column, ...] | msgspec.UnsetType = msgspec.UNSET
+    # For each of `columns[1:]`, the number from which the shipped models derive its terms, and so its
+    # weights. Unset, it is the column's position; see `conversion.assign_term_indices`.
+    term_indices: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
     # True if `model replace` has appended further labels to an acuity scale.
@@ -94,6 +97,12 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
         if not self.columns:
             return ()
         return Column(self.columns[0], "text"), *(self.declarations or map(resolve_column, self.columns[1:]))
+
+    def list_indexed_columns(self) -> tuple[Column, ...]:
+        """Return `get_columns()`, in which each structured column has its `term_index`."""
+        columns = self.get_columns()
+        pairs = zip(columns[1:], self.term_indices or range(len(columns[1:])), strict=True)
+        return *columns[:1], *(msgspec.structs.replace(column, term_index=index) for column, index in pairs)
 
     def apply_local_units(self, declarations: Sequence[str]) -> "ModelSpec":
         """`declarations` are a site's own, as `NAME:TYPE[:UNIT]`. Raises InputError."""

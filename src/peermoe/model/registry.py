@@ -230,6 +230,7 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         vocabulary=expected.vocabulary,
         columns=actual.columns or expected.columns,
         declarations=expected.declarations,
+        term_indices=expected.term_indices,
         extends_acuity=expected.extends_acuity,
     )
     code_mismatch = None

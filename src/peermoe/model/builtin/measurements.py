@@ -67,12 +67,13 @@ class _Scale:
         self.is_fitted = state not in (UNFITTED, LOCATED)
         self.unit = self.quantity.units[column.unit] if self.quantity and column.unit else Unit()
         self._bounds = list(map(self.unit.convert_to_base, bounds))
-        *self._hashes, self.empty_hash = _hash_terms(b"column", index * (len(bounds) + 1), len(bounds) + 1)
+        term_index, term_count = index if column.term_index is None else column.term_index, len(bounds) + 1
+        *self._hashes, self.empty_hash = _hash_terms(b"column", term_index * term_count, term_count)
         quantity = self.quantity if state in (REFITTING, FITTED) else None
         self._low, self._high = (quantity.low_thresholds, quantity.high_thresholds) if quantity else ((), ())
         self.is_critical = quantity.is_critical if quantity else lambda _: False
-        self._low_hashes = _hash_terms(b"low", index << 8, len(self._low))
-        self._high_hashes = _hash_terms(b"high", index << 8, len(self._high))
+        self._low_hashes = _hash_terms(b"low", term_index << 8, len(self._low))
+        self._high_hashes = _hash_terms(b"high", term_index << 8, len(self._high))
         # A threshold replaces a quantile in the abnormal range, and inherits the weights of its term.
         lower, upper = range(MEDIAN_INDEX - 1, -1, -1), range(MEDIAN_INDEX + 1, len(bounds))
         for hashes, positions in (

@@ -80,7 +80,7 @@ class BuiltinTrainer(SamplingTrainer):
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec
         self._options = options or read_options(spec)
-        self._columns = spec.get_columns()
+        self._columns = spec.list_indexed_columns()
         self._clinic = clinic
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
         self._term_weights: Tensors = {}
