@@ -101,6 +101,9 @@ class _Network:
         suffix = self._process.world.key_suffixes[name, credentials.key_file.name]
         return Identity(name, role, f"key-{name}{credentials.key_file.name}{suffix}")
 
+    def read_private_key(self, credentials):
+        return self.load_identity(credentials).key.encode()
+
     def reload_credentials(self):
         if self._listener_credentials:
             self._process.identity = self.load_identity(self._listener_credentials)

@@ -21,33 +21,38 @@ class DomainIndex(msgspec.Struct):
     storage_peers: set[str] = set()
     # witness -> the member that last joined with it
     witness_hosts: dict[str, str] = {}
+    # By inbound member, the public key to which authors encrypt its key shares.
+    share_keys: dict[str, bytes] = {}
 
-    def add_join(self, record: ClinicJoined) -> None:
+    def add_join(self, record: ClinicJoined) -> dict[str, str]:
+        """Like the other changes, it returns the declared domain that each moved member has left."""
         name = record.clinic
         self._forget_declarations(name)
         if record.domain:
             self.configured[name] = record.domain
         if record.role == "storage":
             self.storage_peers.add(name)
+        if record.share_key:
+            self.share_keys[name] = record.share_key
         if record.witness:
             self.witness_hosts[record.witness] = name
-        self._update_domain(name)
+        return self._update_domains([name])
 
-    def add_assignment(self, record: DomainAssigned) -> None:
+    def add_assignment(self, record: DomainAssigned) -> dict[str, str]:
         for name in record.clinics:
             self.assigned.pop(name, None)
             if record.domain:
                 self.assigned[name] = record.domain
-            self._update_domain(name)
+        return self._update_domains(record.clinics)
 
     def set_availability(self, record: DomainsAvailable) -> None:
         self.missing = (self.missing | self.available).difference(record.domains)
         self.available = set(record.domains)
 
-    def remove_member(self, name: str) -> None:
+    def remove_member(self, name: str) -> dict[str, str]:
         self._forget_declarations(name)
         self.assigned.pop(name, None)
-        self._update_domain(name)
+        return self._update_domains([name])
 
     def get_witness_domain(self, witness: str) -> str | None:
         return self.by_clinic.get(self.witness_hosts.get(witness, ""))
@@ -59,10 +64,16 @@ class DomainIndex(msgspec.Struct):
 
     def _forget_declarations(self, name: str) -> None:
         self.configured.pop(name, None)
+        self.share_keys.pop(name, None)
         self.storage_peers.discard(name)
         self.witness_hosts = {key: host for key, host in self.witness_hosts.items() if host != name}
 
-    def _update_domain(self, name: str) -> None:
-        self.by_clinic.pop(name, None)
-        if domain := self.assigned.get(name) or self.configured.get(name):
-            self.by_clinic[name] = domain
+    def _update_domains(self, names: Sequence[str]) -> dict[str, str]:
+        former_domains = {}
+        for name in names:
+            former = self.by_clinic.pop(name, None)
+            if domain := self.assigned.get(name) or self.configured.get(name):
+                self.by_clinic[name] = domain
+            if former and former != domain:
+                former_domains[name] = former
+        return former_domains

@@ -1,5 +1,7 @@
 """A contribution that peers must hold."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from peermoe.blobs.merge_rule import MergeInput
@@ -18,6 +20,8 @@ class Pending(msgspec.Struct, gc=False, omit_defaults=True):
     batch: int = 0
     # Each clinic that has been assigned a key share since the save, with the share's index.
     later_key_holders: tuple[tuple[str, int], ...] = ()
+    # Each domain that a key holder has left since the save, with the index of that holder's share.
+    former_domains: tuple[tuple[str, int], ...] = ()
 
     @property
     def masking(self) -> Masking:
@@ -28,6 +32,14 @@ class Pending(msgspec.Struct, gc=False, omit_defaults=True):
         """Return the index of the key share of each clinic that may ever have received one."""
         indices = {name: position % SHARE_COUNT for position, name in enumerate(self.masking.key_holders)}
         return indices | dict(self.later_key_holders)
+
+    def record_former_domains(self, domains: Mapping[str, str]) -> None:
+        """`domains` maps each clinic that has been moved or revoked to the domain that it has left."""
+        if self.record.masking:
+            shares = [
+                (domains[name], index) for name, index in self.list_share_indices().items() if name in domains
+            ]
+            self.former_domains = tuple(dict.fromkeys([*self.former_domains, *shares]))
 
     def list_possible_keepers(self) -> list[str]:
         """Return the clinics that may have its seeds, if it is masked."""

@@ -231,6 +231,8 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
     domain: str | None = None
     role: Role = "clinic"
     witness: str | None = None
+    # An inbound node's `Hello.share_key`, so that a share can be encrypted to it while it is absent.
+    share_key: bytes = b""
 
 
 class DomainAssigned(OperatorRecord, frozen=True, kw_only=True, tag="domain_assigned"):

@@ -403,10 +403,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.ClinicJoined():
                 self._add_key("clinic", record.clinic, record.key)
                 self.joined_sequences[record.clinic] = self.sequence + 1
-                self.domains.add_join(record)
+                self._record_former_domains(self.domains.add_join(record))
             case records.DomainAssigned():
                 _check_rule(self.keys.get("clinic", {}).keys() >= set(record.clinics), "not enrolled", record)
-                self.domains.add_assignment(record)
+                self._record_former_domains(self.domains.add_assignment(record))
             case records.DomainsAvailable():
                 self.domains.set_availability(record)
             case records.ClinicExcluded():
@@ -538,6 +538,12 @@ class LedgerState(msgspec.Struct, kw_only=True):
         _check_rule(key not in self.revoked_keys, "the key is revoked", name)
         self.keys.setdefault(role, {}).setdefault(name, set()).add(key)
 
+    def _record_former_domains(self, domains: dict[str, str]) -> None:
+        """A domain may keep the key shares of a member that has left it."""
+        for chain in self.lineages.values() if domains else ():
+            for pending in chain.pending.values():
+                pending.record_former_domains(domains)
+
     def _revoke_node(self, record: records.NodeRevoked) -> None:
         batches = (batch for chain in self.lineages.values() for batch in chain.batches.values())
         sealed_ids = {identity for batch in batches for identity in batch.contribution_ids}
@@ -550,7 +556,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         self.invitations.add_revocation(self.sequence + 1, record)
         if record.role == "clinic":
             self.joined_sequences.pop(record.name, None)
-            self.domains.remove_member(record.name)
+            self._record_former_domains(self.domains.remove_member(record.name))
             self.excluded_clinics.pop(record.name, None)
             self.trainers.pop(record.name, None)
             self.trainers_without_notes.discard(record.name)

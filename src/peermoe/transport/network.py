@@ -35,6 +35,9 @@ class Network:
     def load_identity(self, credentials: Credentials) -> tls.Identity:
         return tls.load_identity(credentials.certificate_file)
 
+    def read_private_key(self, credentials: Credentials) -> bytes:
+        return credentials.key_file.read_bytes()
+
     def reload_credentials(self) -> None:
         """Use the current certificate files for new streams."""
         _get_context.cache_clear()
