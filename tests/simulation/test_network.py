@@ -2,6 +2,9 @@
 
 import dataclasses
 import itertools
+import os
+import runpy
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,6 +14,7 @@ from benchmarks.quality.datasets import CORRUPTIONS, Clinic, generate_dataset, g
 from benchmarks.quality.federated import create_network, create_shared_predictor, run_product, score_network
 from benchmarks.quality.hourly import run_changed_practice
 from benchmarks.quality.metrics import score_clinics
+from peermoe.blobs import update_codec
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.matching.protocol import Move, Split
 from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
@@ -254,7 +258,12 @@ def test_the_shared_layer_does_not_oscillate_when_all_clinics_are_small():
     assert cosine > -0.3
 
 
-def test_the_simulator_agrees_with_the_real_cluster(dataset):
+def test_the_simulator_agrees_with_the_real_cluster(dataset, monkeypatch):
+    # A clinic's random factors are secret, so both get the same ones here.
+    directory = Path(__file__).with_name("fixed_noise")
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+    monkeypatch.setattr(update_codec, "scale_randomly", update_codec.scale_randomly)
+    runpy.run_path(str(directory / "sitecustomize.py"))
     # Until the third round, the two differ only by rounding, which the random masks dither. That changes
     # the route of a few percent of the notes, and with it a small clinic's accuracy by several points.
     # With fewer clinics, the coordinator's byte allowance would also shrink the shared sample.

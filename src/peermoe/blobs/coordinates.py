@@ -116,6 +116,15 @@ def measure_square_sum(values: NDArray[np.floating] | NDArray[np.integer]) -> fl
     return float(np.square(values, dtype=np.float64).sum())
 
 
+def scale_randomly(vector: Vector, seed: bytes) -> None:
+    """Multiply each element by its own uniform factor from 0 to 2, in place, which keeps zeros and the mean.
+
+    A clinic's updates in two rounds are otherwise so alike that they cancel in the difference of two sums,
+    which leaves the update of a clinic that only one sum has. See journal/bugs/sums-reveal-absent-clinic.md.
+    """
+    vector *= 2 * np.random.default_rng(int.from_bytes(seed, "little")).random(len(vector), np.float32)
+
+
 def round_vector(vector: Vector, max_norm: int, min_unit: float) -> tuple[float, NDArray[np.int16]]:
     """Return the smallest unit at which the rounded vector's norm is at most `max_norm`, and that vector.
 

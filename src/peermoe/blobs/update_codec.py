@@ -38,6 +38,7 @@ from peermoe.blobs.coordinates import (
     measure_square_sum,
     multiply_factors,
     round_vector,
+    scale_randomly,
 )
 from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.released import ReleasedDecoder
@@ -136,11 +137,19 @@ class UpdateCodec:
     # Contributions
 
     def encode_delta(
-        self, delta: Delta, expert: int = 0, generation: int = 0, *, is_dense: bool = False
+        self,
+        delta: Delta,
+        expert: int = 0,
+        generation: int = 0,
+        *,
+        is_dense: bool = False,
+        noise_seed: bytes = b"",
     ) -> memoryview:
         """Return a contribution. With `is_dense`, every element keeps the dense encoding's error bound."""
         if self.has_coordinates and not is_dense:
-            return self.encode_contribution(self.quantise_delta(delta, expert, generation))
+            return self.encode_contribution(
+                self.quantise_delta(delta, expert, generation, noise_seed=noise_seed)
+            )
         tensors = self.expand_delta(delta, expert, generation)
         total = self.create_sum()
         self.layout.flatten_tensors(tensors, out=total.dense)
@@ -173,8 +182,12 @@ class UpdateCodec:
         generation: int,
         max_norm: int = MAX_INTEGER_NORM,
         min_unit: float = MIN_UNIT,
+        noise_seed: bytes = b"",
     ) -> Contribution:
-        """Project a trainer's delta onto the bases of `generation`. It may lack the omitted tensors."""
+        """Project a trainer's delta onto the bases of `generation`. It may lack the omitted tensors.
+
+        A `noise_seed` randomises the coordinates, and must stay secret.
+        """
         layout, shapes = self.get_layout(expert), self.layout.shapes
         if not {*layout.shapes, *self.buffer_names} <= delta.keys() <= shapes.keys():
             raise ValueError(f"tensor names are {sorted(delta)[:20]}, expected {list(shapes)[:20]}")
@@ -183,6 +196,8 @@ class UpdateCodec:
         buffers = {name: np.asarray(delta[name], np.float32) for name in self.buffer_names}
         self._check_tensors(parts | buffers)
         vector = np.concatenate([np.empty(0, np.float32), *parts.values()])
+        if noise_seed:
+            scale_randomly(vector, noise_seed)
         unit, integers = round_vector(vector, max_norm, min_unit)
         return Contribution(expert, generation, unit, integers, self.exact_layout.flatten_tensors(buffers))
 

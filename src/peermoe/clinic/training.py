@@ -20,6 +20,7 @@ from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
+from peermoe.model.aggregation import SEED_BYTES
 from peermoe.model.basis import get_generation
 from peermoe.model.deltas import project_delta
 from peermoe.model.factors import Coordinates
@@ -79,6 +80,7 @@ class Training:
         self._get_worker = cache(partial(context.environment.create_worker, "trainer", 1))
         is_short = getattr(trainer, "has_short_training", False)
         self._training_niceness = _SHORT_TRAINING_NICENESS if is_short else URGENT_NICENESS
+        self._adds_noise = context.genesis.is_masked and not getattr(trainer, "has_public_updates", False)
         self._trainer_lock = asyncio.Lock()
         self.initial_personal: Tensors = {}
         # A trainer that cannot export its personal parts still trains.
@@ -282,7 +284,8 @@ class Training:
                 weights = self._model.load_version(expert).tensors
             if codec.has_coordinates:
                 delta = project_delta(self._context.genesis.model, expert, weights, delta)
-            data = codec.encode_delta(delta, expert, get_generation(weights))
+            noise_seed = self._context.environment.get_random_bytes(SEED_BYTES) if self._adds_noise else b""
+            data = codec.encode_delta(delta, expert, get_generation(weights), noise_seed=noise_seed)
         except ValueError as error:
             raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
         base, count = bases[update.expert], min(max(int(update.example_count), 1), MAX_EXAMPLE_COUNT)

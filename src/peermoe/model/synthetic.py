@@ -159,6 +159,9 @@ class _Batch:
 
 
 class SyntheticTrainer:
+    # No note determines them, so they get no noise, and a checker can recompute them.
+    has_public_updates = True
+
     def __init__(self, spec: ModelSpec, clinic: str) -> None:
         self._spec = spec
         self._clinic = clinic

@@ -260,7 +260,9 @@ class SimulatedNetwork:
         expert, delta = update.expert, update.delta
         if self._codec.has_coordinates:
             delta = project_delta(self.model.spec, expert, weights, delta)
-        blob = self._codec.encode_delta(delta, expert, get_generation(weights))
+        label = f"{self.settings.seed}/{self.round_number}/{clinic}/{expert}"
+        noise_seed = label.encode() if self._is_masked else b""
+        blob = self._codec.encode_delta(delta, expert, get_generation(weights), noise_seed=noise_seed)
         return _Contribution(clinic, expert, blob, update.example_count, self.round_number)
 
     def _update_shared(self, live: Sequence[str]) -> None:
