@@ -6,13 +6,12 @@ from collections.abc import Mapping
 from typing import Annotated, Literal
 
 import msgspec
-import numpy as np
-import safetensors
 from aiohttp import web
 
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.core.author import RecordedRefusalError
+from peermoe.clinic.deltas import compute_max_delta_bytes, decode_delta, encode_delta, find_earlier_save
 from peermoe.clinic.export import export_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import PredictionProcess, has_prediction_process
@@ -247,12 +246,25 @@ class ClinicApi:
         if context.genesis.model.privacy:
             raise RefusalError("bad_request", "a network with differential privacy takes no contributions")
         query = decode_query(request, _ContributionQuery)
-        body = await read_body(request, 2 * context.layout.expert.file_size + (1 << 20))
-        data = await context.worker.run_sized(len(body), self._encode_delta, body)
-        self._node.model.check_joined()
+        body = await read_body(request, compute_max_delta_bytes(context.genesis))
+        tensors = await context.worker.run_sized(len(body), decode_delta, body)
         declaration = Declaration(
-            expert, query.base_version, query.base_digest, compute_digest(data), query.example_count, True
+            expert, query.base_version, query.base_digest, "", query.example_count, True
         )
+        try:
+            data = await context.worker.run_sized(len(body), encode_delta, context.codec, tensors)
+        except RefusalError:
+            # A base that this clinic does not know may be that of a model that it does not know either.
+            is_known_base = query.base_version <= self._node.model.list_known_versions().get(expert, 0)
+            has_one_model = is_known_base and not context.genesis.earlier_models
+            if has_one_model or not (saved := await find_earlier_save(context, tensors, declaration)):
+                raise
+            return create_json_response(saved)
+        del tensors
+        self._node.model.check_joined()
+        if context is not self._context:
+            raise RefusalError("catching_up", "the model was replaced during the request; retry it")
+        declaration = msgspec.structs.replace(declaration, digest=compute_digest(data))
         context.link.check_allowance(declaration)
         self._node.rounds.follow_expert(expert)
         try:
@@ -266,19 +278,6 @@ class ClinicApi:
             "sequence": receipt.sequence,
         }
         return create_json_response(answer, 200 if is_repeat else 201)
-
-    def _encode_delta(self, body: bytes) -> memoryview:
-        try:
-            tensors = {}
-            for name, tensor in safetensors.deserialize(body):  # type: ignore[no-untyped-call]
-                if tensor["dtype"] != "F32":
-                    raise ValueError(f"tensor {name!r} has dtype {tensor['dtype']}, expected F32")
-                tensors[name] = np.frombuffer(tensor["data"], np.float32).reshape(tensor["shape"])
-            return self._context.codec.encode_delta(tensors, is_dense=True)
-        except safetensors.SafetensorError as error:
-            raise RefusalError("invalid_delta", f"the body is not a safetensors file: {error}") from error
-        except ValueError as error:
-            raise RefusalError("invalid_delta", str(error)) from error
 
     @Operation("Export the model", answer=BINARY, query=_ExportQuery)
     async def _export_model(self, request: web.Request) -> web.StreamResponse:

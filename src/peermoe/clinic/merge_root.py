@@ -15,6 +15,7 @@ from peermoe.blobs.store import Entry
 from peermoe.blobs.update_codec import UpdateSum
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.job_errors import convert_job_errors
 from peermoe.errors import RefusalError
 from peermoe.migrations.remainders import ReleasedSum
 from peermoe.protocol.control import Held, Merged, MergeFailed, MergeResult
@@ -53,7 +54,7 @@ class MergeRoot:
             async with self._merge_slots:
                 if self._newest_hashes[plan.lineage] != plan_hash:
                     raise RefusalError("superseded", "a later plan has arrived")
-                with self._prepare_initial_file(plan.expert) as initial_file:
+                with convert_job_errors(), self._prepare_initial_file(plan.expert) as initial_file:
                     result = await self._execute_plan(plan, step_key, initial_file)
         except RefusalError as error:
             unavailable = str(error)[:500] if error.code == UNAVAILABLE_CODE else None

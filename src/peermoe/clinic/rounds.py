@@ -13,6 +13,7 @@ from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext, report_refusal
 from peermoe.clinic.core import round as core
 from peermoe.clinic.core.author import RoundStarted, Stage, TrainingEnded
+from peermoe.clinic.job_errors import convert_job_errors
 from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.shared_updates import SharedUpdates
 from peermoe.clinic.training import Training, Update
@@ -94,7 +95,7 @@ class RoundDriver:
         """Download the destinations of moves. The coordinator repeats a request that gets no answer."""
 
         async def prefetch_head(head: Head) -> None:
-            with contextlib.suppress(RefusalError):
+            with contextlib.suppress(RefusalError), convert_job_errors():
                 await self._model.prefetch_head(head)
                 self._context.link.send_message(Prefetched(head.expert, head.lineage, head.digest))
             self._prefetched_lineages.remove(head.lineage)
@@ -120,7 +121,7 @@ class RoundDriver:
 
     async def _run_job(self, job: core.Job) -> None:
         result = None
-        with report_refusal(self._context.link):
+        with report_refusal(self._context.link), convert_job_errors():
             result = await self._create_coroutine(job)
         self._tasks.pop(job, None)
         self._handle_event(core.JobFinished(job, result))
@@ -163,7 +164,7 @@ class RoundDriver:
         experts = [expert for expert in job.experts if expert in self._author.core.untrained_experts]
         if (shared := job.selection.shared) and experts:
             on_updates = partial(submit_updates, shared.version)
-            with report_refusal(self._context.link):
+            with report_refusal(self._context.link), convert_job_errors():
                 if experts := await self._training.wait_for_inputs(experts, self._author.core.is_base_used):
                     await self._training.watchdog.run_job(
                         self._training.train_experts(job.round_number, shared.tensors, experts, on_updates)

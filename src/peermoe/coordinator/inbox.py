@@ -1,7 +1,6 @@
 """Passes the clinics' messages to the core in slices, so that a backlog starves no timer and no commit."""
 
 import asyncio
-import logging
 
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
@@ -9,8 +8,6 @@ from peermoe.errors import RefusalError
 from peermoe.protocol.control import ClinicMessage
 from peermoe.transport.connection import Connection
 from peermoe.transport.liveness import TICK_S
-
-logger = logging.getLogger(__name__)
 
 # The failure detector counts a silence in ticks, so it notices no pause during a longer slice.
 _SLICE_S = TICK_S / 2
@@ -43,9 +40,6 @@ class Inbox:
             self._core.send_event(events.MessagesReceived(connection.identity.name, messages))
         except RefusalError as error:
             connection.reject_peer(error.code, str(error))
-        except Exception:
-            logger.exception("a message from %s failed", connection.identity.name)
-            connection.abort()
 
     def _handle_slice(self) -> None:
         stop_at = self._loop.time() + _SLICE_S

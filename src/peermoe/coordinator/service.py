@@ -150,7 +150,7 @@ class CoordinatorService:
         return self._get_epoch()[1]
 
     def _get_epoch(self) -> tuple[CoreDriver, Sessions]:
-        if self._epoch is None:
+        if self._epoch is None or self._epoch[0].has_failed:
             raise RefusalError(
                 "standby" if self.ledger.find_leader() else "catching_up", self.ledger.describe_wait()
             )
@@ -240,7 +240,6 @@ class CoordinatorService:
             state = await self.ledger.start_epoch()
             while await self._run_core(state):
                 logger.info("the model is replaced at sequence %d", state.sequence)
-            logger.warning("epoch %d has ended, because a witness has promised a higher one", state.epoch)
 
     async def _run_core(self, state: LedgerState) -> bool:
         """Return True if the epoch continues with another model."""
@@ -254,6 +253,7 @@ class CoordinatorService:
         offset, has_taken_over = self._environment.get_wall_time() - now, not setting.is_authoritative
         machine = CoordinatorMachine(state, rounds, self._matcher, now, offset, has_taken_over, self.archive)
         core, tasks = CoreDriver(machine, self.archive), TaskOwner()
+        core.on_failure = tasks.stop_node
         if self.ledger.has_followed or self._committer:
             self._reported_bytes = self.meter.count_bytes()
         self._reported_cpu_s = time.process_time()
@@ -287,6 +287,8 @@ class CoordinatorService:
         try:
             with contextlib.suppress(FencedError):
                 await tasks.stopped
+            cause = "its core has failed" if core.has_failed else "a witness has promised a higher one"
+            logger.warning("epoch %d has ended, because %s", state.epoch, cause)
             return False
         except ModelReplacedError:
             return True

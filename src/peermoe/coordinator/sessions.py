@@ -1,6 +1,7 @@
 """Connects clinics' connections to the coordinator's state machine, for one epoch."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from functools import lru_cache, partial
@@ -33,7 +34,7 @@ from peermoe.transport.liveness import TICK_S
 
 _MESSAGES_DECODER = msgspec.msgpack.Decoder(list[control.ClinicMessage])
 _REQUEST_DECODER = msgspec.msgpack.Decoder(
-    Fetch | control.ListSharedHeads | control.DescribeRelease | link.ImportApiTokens
+    Fetch | control.ListSharedHeads | control.DescribeRelease | control.FindSave | link.ImportApiTokens
 )
 # A session that has been silent this long is closed, which frees the messages queued for it.
 _SESSION_TIMEOUT_S = 120.0
@@ -119,6 +120,8 @@ class Sessions:
             return self._answer_after_commit(link.ApiTokens(index.create_set(clinic)))
         if isinstance(request, control.DescribeRelease):
             return self._describe_release(connection, request)
+        if isinstance(request, control.FindSave):
+            return self._find_save(request.declaration)
         return self._answer_after_commit(self._core.view.list_shared_heads(connection.identity.name))
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
@@ -211,6 +214,13 @@ class Sessions:
             return answer
         raise RefusalError("catching_up", f"the promotion of release {request.release} has been replaced")
 
+    async def _find_save(self, declaration: control.Declaration) -> msgspec.Struct:
+        saved = self._core.find_save(declaration)
+        await self._wait_for_commit()
+        if saved is None:
+            raise RefusalError("invalid_delta", "no model has saved this delta")
+        return saved
+
     async def _send_model(self, connection: Connection) -> None:
         message = self._core.view.describe_model(connection.identity.name)
         try:
@@ -249,12 +259,17 @@ class Sessions:
         if self.connections.get(name) is connection:
             self._inbox.handle_backlog(connection)
             del self.connections[name]
-            self._core.send_event(events.SessionClosed(name))
+            self._notify_core(events.SessionClosed(name))
 
     def _handle_liveness(self, connection: Connection, is_live: bool) -> None:
         if self.connections.get(connection.identity.name) is connection:
             self._inbox.handle_backlog(connection)
-            self._core.send_event(events.LivenessChanged(connection.identity.name, is_live))
+            self._notify_core(events.LivenessChanged(connection.identity.name, is_live))
+
+    def _notify_core(self, event: events.SessionClosed | events.LivenessChanged) -> None:
+        # Only a core that has failed refuses these, and its epoch ends.
+        with contextlib.suppress(RefusalError):
+            self._core.send_event(event)
 
     def _get_urgent_interval_s(self, probe_count: float) -> float:
         return max(

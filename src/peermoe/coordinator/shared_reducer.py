@@ -70,7 +70,8 @@ class SharedReducer:
         self._tasks = tasks
         self._worker = worker
         self._changed = changed
-        self._layout = ModelLayout(view.state.genesis.model).shared
+        self._spec = view.state.genesis.model
+        self._layout = ModelLayout(self._spec).shared
         self._aggregator = create_aggregator(view.state.genesis.model)
         self._budget = view.state.genesis.model.privacy
         # The head on which the aggregator's state, such as momentum, is valid.
@@ -101,13 +102,18 @@ class SharedReducer:
             self._updates, self._deferred_offers = {}, []
             self._core.send_event(events.SharedStepEnded())
 
+    def _has_current_model(self) -> bool:
+        """The reducer runs until a replacement is committed, but cannot read the head of the new model."""
+        return self._view.state.genesis.model is self._spec
+
     def _set_sample_size(self, size: int | None) -> None:
         """No round opens while it is None."""
         self._core.send_event(events.SharedSampleSized(size))
 
     async def _size_sample(self, round_number: int) -> int:
         """Keep the size current while clinics join, and return the number of the round that has opened."""
-        weights = self._cache.find_weights(self._view.state.get_head(SHARED).digest)
+        digest = self._view.state.get_head(SHARED).digest
+        weights = self._cache.find_weights(digest) if self._has_current_model() else None
         # The sample's size depends on no weight. Until they are loaded, assume the first update's tensors.
         zeros = {name: np.zeros(shape, np.float32) for name, shape in self._layout.shapes.items()}
         tensors = self._layout.view_tensors(weights.data) if weights else zeros
@@ -131,7 +137,7 @@ class SharedReducer:
         with contextlib.suppress(TimeoutError):
             async with self._limit_to_round():
                 await self._download_weights()
-        if weights := self._cache.find_weights(head.digest):
+        if (weights := self._cache.find_weights(head.digest)) and self._has_current_model():
             tensors, self._base_version = self._layout.view_tensors(weights.data), head.number
             self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
         return weights
@@ -139,7 +145,7 @@ class SharedReducer:
     async def _download_weights(self) -> None:
         digest = self._view.state.get_head(SHARED).digest
         for _ in range(_LOAD_ATTEMPTS):
-            if self._cache.find_weights(digest):
+            if self._cache.find_weights(digest) or not self._has_current_model():
                 return
             # If the head's holders are absent, any clinic that serves it is a source.
             names = self._view.list_shared_sources()[:4]

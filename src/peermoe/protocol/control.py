@@ -309,6 +309,12 @@ class ListSharedHeads(_Message, frozen=True):
     """A call, answered with `SharedHeads`."""
 
 
+class FindSave(_Message, frozen=True):
+    """A call about an API delta that does not fit the model. It is answered with a `SavedContribution`."""
+
+    declaration: Declaration
+
+
 class DescribeRelease(_Message, frozen=True):
     """A call, answered with a `CompressedFrame` of `ReleaseContents`."""
 
