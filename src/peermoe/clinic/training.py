@@ -80,7 +80,6 @@ class Training:
         self._get_worker = cache(partial(context.environment.create_worker, "trainer", 1))
         is_short = getattr(trainer, "has_short_training", False)
         self._training_niceness = _SHORT_TRAINING_NICENESS if is_short else URGENT_NICENESS
-        self._adds_noise = context.genesis.is_masked and not getattr(trainer, "has_public_updates", False)
         self._trainer_lock = asyncio.Lock()
         self.initial_personal: Tensors = {}
         # A trainer that cannot export its personal parts still trains.
@@ -284,7 +283,9 @@ class Training:
                 weights = self._model.load_version(expert).tensors
             if codec.has_coordinates:
                 delta = project_delta(self._context.genesis.model, expert, weights, delta)
-            noise_seed = self._context.environment.get_random_bytes(SEED_BYTES) if self._adds_noise else b""
+            noise_seed = b""
+            if self._context.genesis.is_masked and not getattr(self.trainer, "has_public_updates", False):
+                noise_seed = self._context.environment.get_random_bytes(SEED_BYTES)
             data = codec.encode_delta(delta, expert, get_generation(weights), noise_seed=noise_seed)
         except ValueError as error:
             raise RefusalError("invalid_delta", f"expert {update.expert}: {error}") from error
