@@ -42,9 +42,10 @@ class TextDecoder:
 
     def __init__(self, encoding: str, source_name: str) -> None:
         try:
-            "".encode(encoding)  # Raises LookupError for codecs such as `hex`, which do not produce text.
+            # Raises for codecs such as `hex`, which do not produce text, and for `undefined`.
+            "".encode(encoding)
             fallback = webencodings.Encoding(encoding, codecs.lookup(encoding))
-        except LookupError:
+        except (LookupError, ValueError):
             raise InputError(f"cannot read {source_name}: unknown encoding {encoding!r}") from None
         self._decoder = webencodings.IncrementalDecoder(fallback, "strict")
         self._encoding = encoding

@@ -1,5 +1,6 @@
 """A running clinic reads a database, and answers CDS Hooks calls. The notes and resources are synthetic."""
 
+import random
 import socket
 import subprocess
 
@@ -11,10 +12,12 @@ from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns
 from peermoe.errors import InputError
 from peermoe.protocol.answers import IgnoredField, Prediction, Predictions
-from peermoe.serving.cds_hooks import _HookRequest, _read_record, create_card
+from peermoe.serving.cds_hooks import create_card
+from peermoe.serving.prefetch import HookRequest, read_record
 from tests.data.test_fhir import create_visit
 from tests.support.cluster import LocalCluster, write_test_data
 from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_until
+from tests.support.fhir_visits import GeneratedVisit, create_attachment
 from tests.support.postgresql import PASSWORD, execute_sql, move_notes_to_database, run_database
 
 TEXT = "chest pain since this morning, short of breath"
@@ -69,6 +72,24 @@ def test_card_has_the_prediction_of_the_encounters_note(cluster):
     }
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_card_of_any_layout_has_the_prediction_of_the_whole_text(cluster, seed):
+    visit = GeneratedVisit(random.Random(seed))
+    (card,) = call_hook(cluster, visit.create_call()).parse_json()["cards"]
+    answer = cluster.post_json(cluster.clinic_names[0], "/v1/predict", {"texts": [visit.record["text"]]})
+    assert card == create_card(msgspec.convert(answer, Predictions))
+    visit.children.append(visit.create_document("", content=[create_attachment("%PDF", "application/pdf")]))
+    (card,) = call_hook(cluster, visit.create_call()).parse_json()["cards"]
+    assert card["summary"].startswith(("Suggested label: 1", "Suggested label: 2", "No suggestion"))
+    assert r"Not used\: text \(unreadable\_attachment\)" in card["detail"]
+
+
+def test_card_quotes_no_ignored_word():
+    prediction = Prediction(None, {}, [], "unreadable_input", [IgnoredField("text", "unknown_words: quill")])
+    detail = create_card(Predictions([prediction], 1))["detail"]
+    assert "unknown" in detail and "quill" not in detail
+
+
 def test_incomplete_calls_are_refused(cluster):
     call, node = create_call(TEXT), cluster.nodes[cluster.clinic_names[0]]
     for body in (
@@ -82,6 +103,7 @@ def test_incomplete_calls_are_refused(cluster):
         create_call(TEXT, observations=create_outcome_bundle("error", "exception")),
         create_call(TEXT, observations=create_outcome_bundle("warning", "too-costly")),
         create_call(TEXT, documents=create_visit("a", "pain", 5, "text/plain; charset=utf-16")[1]),
+        create_call(TEXT, documents=create_visit("a", "pain", 5, "text/plain; charset=undefined")[1]),
     ):
         assert call_hook(cluster, body).status == 412
     warned_call = create_call(TEXT, observations=create_outcome_bundle("warning", "informational"))
@@ -97,8 +119,8 @@ def test_age_is_that_of_the_contexts_patient():
     def read_age(patient_id, **encounter_fields):
         patient = {"resourceType": "Patient", "id": patient_id, "birthDate": "1950-01-01"}
         encounter = create_visit("a", TEXT, 5, **encounter_fields)[0]
-        body = msgspec.convert(create_call(TEXT, patient=patient, encounter=encounter), _HookRequest)
-        return _read_record(body, note_format)["age"]
+        body = msgspec.convert(create_call(TEXT, patient=patient, encounter=encounter), HookRequest)
+        return read_record(body, note_format)[0]["age"]
 
     assert read_age("pa").startswith("76")
     assert read_age("pa", subject={"reference": "urn:uuid:1"}) == read_age("pa")

@@ -87,7 +87,9 @@ def test_resources_read_like_the_rows_of_a_table(tmp_path):
     expected = parse_notes(tmp_path / "train.csv", table, LABELS, note_format)
     assert list(snapshot.train.texts) == list(expected.texts)
     assert snapshot.train == expected
-    assert snapshot.errors + snapshot.notices == []
+    assert snapshot.errors == []
+    # The later heart rate, the earlier label, and the reason for a visit that has a note.
+    assert [notice.split("'")[1] for notice in snapshot.notices] == ["hr", "label", "text"]
 
 
 @pytest.mark.parametrize("is_update_older", [False, True])
@@ -114,10 +116,11 @@ def test_corrections_and_deletions_apply_whatever_the_order_of_the_files(tmp_pat
         (["Quill"], "the line has no resourceType"),
         (create_observation("1", "a", "8867-4", valueInteger="Quill"), "invalid FHIR JSON (Expected `int"),
         (create_observation("1", "a", "8867-4", effectiveDateTime="Quill"), "is no valid date"),
-        (create_visit("a", "Quill", 1, "application/pdf")[1], "no attachment with `data`"),
+        (create_visit("a", "Quill", 1, "application/pdf")[1] | {"id": "2"}, "no attachment with `data`"),
+        (create_visit("a", "Quill", 1, "text/plain; charset=undefined")[1], "unknown encoding 'undefined'"),
         (create_deletion("Patient?name=Quill"), "request.url is not TYPE/ID"),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_malformed_resource_is_skipped_and_reported_without_its_content(tmp_path, resource, message):
     write_resources(path := tmp_path / "all.ndjson", create_visit("a", "cough", 4))

@@ -170,7 +170,7 @@ class PredictionApi:
         self._large_request_lock = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
-        hooks = CdsHooksApi(lambda: self._get_note_format(self._get_spec(None)), self._predict_content)
+        hooks = CdsHooksApi(lambda: self._get_spec(None), self._get_note_format, self._predict_content)
         return [
             web.post("/v1/predict", self.answer_request),
             web.get("/v1/schema", self._get_schema),

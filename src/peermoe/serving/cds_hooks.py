@@ -3,117 +3,70 @@
 import asyncio
 import re
 import textwrap
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import Any, Final
-from urllib.parse import quote
 
 import msgspec
 from aiohttp import web
 
 from peermoe.config import NoteFormat
-from peermoe.data.bound_format import get_declarations
-from peermoe.data.fhir.encounters import list_related_resources, select_cells
-from peermoe.data.fhir.mapping import map_columns
-from peermoe.data.fhir.resources import parse_resources
+from peermoe.data.fhir.values import ABSENT_VALUE, join_texts
+from peermoe.data.fhir.visit import UnusedValue
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
-from peermoe.protocol.answers import Predictions
+from peermoe.model.prediction import UNREADABLE_INPUT
+from peermoe.model.protocol import ModelSpec
+from peermoe.protocol.answers import IgnoredField, Prediction, Predictions
+from peermoe.serving.prefetch import HookRequest, create_templates, read_record
 
 # Each is also the identifier of its service.
 _HOOKS: Final = ("patient-view", "encounter-start")
 _MAX_BODY_BYTES: Final = 4 << 20
 _MAX_SUMMARY_LENGTH: Final = 139
-_INCOMPLETE_CODES: Final = ("incomplete", "timeout", "too-costly")
+# Of the records that test whether an unused value matters. With more, one is assumed to.
+_MAX_ALTERNATIVE_COUNT, _MAX_ALTERNATIVE_LENGTH = 256, 100_000
 
 
-class _HookContext(msgspec.Struct, rename="camel"):
-    patient_id: str
-    encounter_id: str | None = None
+def _create_alternatives(
+    record: dict[str, str], unused: Sequence[UnusedValue]
+) -> list[dict[str, str]] | None:
+    """Return the record with each unused value, and with all. Return None if one cannot be tested."""
+    values = list(dict.fromkeys((item.column, item.text) for item in unused if item.reason != ABSENT_VALUE))
+    if len(values) > _MAX_ALTERNATIVE_COUNT or not all(text for _, text in values):
+        return None
+    text_column, alternatives, combined = next(iter(record)), [], record
+
+    def add_value(base: dict[str, str], column: str, text: str) -> dict[str, str]:
+        return base | {column: join_texts([base[column], text]) if column == text_column else text}
+
+    for column, text in values:
+        alternatives.append(add_value(record, column, text))
+        combined = add_value(combined, column, text)
+    if max(map(len, combined.values())) > _MAX_ALTERNATIVE_LENGTH:
+        return None
+    return [*alternatives, combined] if len(values) > 1 else alternatives
 
 
-class _HookRequest(msgspec.Struct, rename="camel"):
-    hook: str
-    hook_instance: str
-    context: _HookContext
-    prefetch: dict[str, dict[str, Any] | None] = {}
-
-
-class _SearchEntry(msgspec.Struct):
-    resource: dict[str, Any]
-
-
-class _SearchBundle(msgspec.Struct):
-    entry: list[_SearchEntry] = []
-    link: list[dict[str, Any]] = []
-    total: int = 0
-
-
-class _Issue(msgspec.Struct):
-    severity: str = ""
-    code: str = ""
-
-
-def _read_bundle(key: str, value: dict[str, Any]) -> list[dict[str, Any]]:
-    """Return the results of a search. Raises InputError unless it is complete."""
-    try:
-        bundle = msgspec.convert(value, _SearchBundle)
-        resources, issues = [], list[_Issue]()
-        for entry in bundle.entry:
-            if entry.resource.get("resourceType") == "OperationOutcome":
-                issues += msgspec.convert(entry.resource.get("issue", []), list[_Issue])
-            else:
-                resources.append(entry.resource)
-    except msgspec.ValidationError as error:
-        raise InputError(f"prefetch[{key!r}] is no valid bundle: {error}") from None
-    if bundle.total > len(resources) or any(link.get("relation") == "next" for link in bundle.link):
-        raise InputError(f"prefetch[{key!r}] has a next page or fewer entries than its total; expected all")
-    if any(item.severity in ("error", "fatal") or item.code in _INCOMPLETE_CODES for item in issues):
-        raise InputError(f"prefetch[{key!r}] has an OperationOutcome of a failed or incomplete search")
-    return resources
-
-
-def _list_sources(note_format: NoteFormat) -> list[str]:
-    """The label's sources are no input."""
-    return [source for column in map_columns(note_format)[1:] for source in column.sources]
-
-
-def _create_templates(sources: list[str]) -> dict[str, str]:
-    templates = {"encounter": "Encounter/{{context.encounterId}}"}
-    if any(source.startswith("Patient.") for source in sources):
-        templates["patient"] = "Patient/{{context.patientId}}"
-    query = "patient={{context.patientId}}&encounter={{context.encounterId}}"
-    if any(source.startswith("Observation:") for source in sources):
-        # A search by `code` would miss components, such as the systolic pressure of a panel.
-        templates["observations"] = f"Observation?{query}"
-    if types := [source.partition(":")[2] for source in sources if source.startswith("DocumentReference:")]:
-        templates["documents"] = f"DocumentReference?{query}&type={quote(','.join(types), ',')}"
-    return templates
-
-
-def _read_record(body: _HookRequest, note_format: NoteFormat) -> dict[str, str]:
-    """Raises InputError unless the prefetched resources are complete, since a part may get another label."""
-    sources, lines = _list_sources(note_format), list[bytes]()
-    for key in (templates := _create_templates(sources)):
-        value = body.prefetch.get(key) or {}
-        if key not in body.prefetch or value.get("resourceType") == "OperationOutcome":
-            raise InputError(f"prefetch lacks the key {key!r}; this service does not query fhirServer")
-        if value.get("resourceType") == "Bundle":
-            lines += map(msgspec.json.encode, _read_bundle(key, value))
-        elif value:
-            lines.append(msgspec.json.encode(value))
-    resources = {item.key: item for line in lines for item in parse_resources(line, 0, set(sources))}
-    encounter = resources.get(f"Encounter/{body.context.encounter_id}")
-    patient_key = f"Patient/{body.context.patient_id}"
-    if "patient" in templates and body.prefetch["patient"] and patient_key not in resources:
-        raise InputError("prefetch['patient'] is not the Patient with the context's patientId")
-    if not (encounter and encounter.values and encounter.parent in ("", patient_key)):
-        raise InputError("prefetch has no valid Encounter with the context's encounterId and patientId")
-    children = [item for item in resources.values() if item.parent == encounter.key]
-    related = list_related_resources(encounter._replace(parent=patient_key), resources, children)
-    cells = select_cells(get_declarations(note_format), map_columns(note_format)[1:], related, encounter)
-    return dict(zip(note_format.text_columns, cells, strict=True))
+def _report_unused(
+    prediction: Prediction,
+    unused: Sequence[UnusedValue],
+    alternatives: Sequence[Prediction] | None,
+    urgent_labels: Collection[str],
+) -> Prediction:
+    """An urgent label stands. Any other is withheld unless the unused values are known not to change it."""
+    entries = sorted({(item.column, item.reason) for item in unused})
+    ignored = [*prediction.ignored, *(IgnoredField(*entry) for entry in entries)]
+    prediction = msgspec.structs.replace(prediction, ignored=ignored)
+    if prediction.label is None or prediction.label in urgent_labels:
+        return prediction
+    labels = list(prediction.probabilities)
+    # Acuities are listed from the most urgent.
+    safe_labels = labels[labels.index(prediction.label) :] if urgent_labels else [prediction.label]
+    if alternatives is not None and all(item.label in safe_labels for item in alternatives):
+        return prediction
+    return msgspec.structs.replace(prediction, label=None, abstain_reason=UNREADABLE_INPUT)
 
 
 def _escape_markdown(text: str) -> str:
@@ -129,7 +82,8 @@ def create_card(answer: Predictions) -> dict[str, Any]:
         probability = prediction.probabilities[prediction.label]
         summary = f"Suggested label: {prediction.label} (probability {probability:.0%})"
         lines = [f"{label}: {value:.0%}" for label, value in prediction.probabilities.items()]
-    lines += [f"Not used: {item.field} ({item.reason})" for item in prediction.ignored]
+    # The words that follow a reason are the note's.
+    lines += dict.fromkeys(f"Not used: {i.field} ({i.reason.partition(':')[0]})" for i in prediction.ignored)
     lines.append(f"Release {answer.release}" if answer.release else "The latest model, without approval")
     return {
         "summary": textwrap.shorten(summary, _MAX_SUMMARY_LENGTH),
@@ -142,10 +96,12 @@ def create_card(answer: Predictions) -> dict[str, Any]:
 class CdsHooksApi:
     def __init__(
         self,
-        get_note_format: Callable[[], NoteFormat],
+        get_spec: Callable[[], ModelSpec],
+        get_note_format: Callable[[ModelSpec], NoteFormat],
         predict_content: Callable[[web.Request, bytearray], Awaitable[list[bytes]]],
     ) -> None:
         """`predict_content` answers a body of `/v1/predict`."""
+        self._get_spec = get_spec
         self._get_note_format = get_note_format
         self._predict_content = predict_content
 
@@ -158,7 +114,7 @@ class CdsHooksApi:
     @Operation("CDS Hooks discovery", (Scope.PREDICT,), is_thread_safe=True)
     async def _list_services(self, _: web.Request) -> web.Response:
         try:
-            prefetch = _create_templates(_list_sources(self._get_note_format()))
+            prefetch = create_templates(self._get_note_format(self._get_spec()))
         except InputError as error:
             raise RefusalError("bad_request", str(error)) from None
         description = "Suggests a label from an encounter's note and observations."
@@ -166,20 +122,27 @@ class CdsHooksApi:
         return create_json_response({"services": [{"id": hook, "hook": hook, **fields} for hook in _HOOKS]})
 
     @Operation(
-        "Predict an encounter as a CDS Hooks card", (Scope.PREDICT,), body=_HookRequest, is_thread_safe=True
+        "Predict an encounter as a CDS Hooks card", (Scope.PREDICT,), body=HookRequest, is_thread_safe=True
     )
     async def _call_hook(self, request: web.Request) -> web.Response:
         if (hook := request.match_info["id"]) not in _HOOKS:
             raise web.HTTPNotFound
-        body = await decode_body(request, _HookRequest, _MAX_BODY_BYTES)
+        body = await decode_body(request, HookRequest, _MAX_BODY_BYTES)
         if body.hook != hook:
             raise RefusalError("bad_request", f"hook is {body.hook[:40]!r}; expected {hook!r}")
         if not body.context.encounter_id:
             return create_json_response({"cards": []})
+        spec = self._get_spec()
         try:
-            record = await asyncio.to_thread(_read_record, body, self._get_note_format())
+            record, unused = await asyncio.to_thread(read_record, body, self._get_note_format(spec))
         except InputError as error:
             return create_json_response({"error": "invalid_prefetch", "message": str(error)}, 412)
-        parts = await self._predict_content(request, bytearray(msgspec.json.encode({"records": [record]})))
+        alternatives = _create_alternatives(record, unused)
+        content = msgspec.json.encode({"records": [record, *(alternatives or ())]})
+        parts = await self._predict_content(request, bytearray(content))
         answer = msgspec.json.decode(b"".join(parts), type=Predictions)
-        return create_json_response({"cards": [create_card(answer)]})
+        first, *others = answer.predictions
+        urgent_labels = [spec.labels[index] for index in spec.list_urgent_indices()]
+        prediction = _report_unused(first, unused, None if alternatives is None else others, urgent_labels)
+        card = create_card(msgspec.structs.replace(answer, predictions=[prediction]))
+        return create_json_response({"cards": [card]})

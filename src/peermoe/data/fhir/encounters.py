@@ -5,52 +5,38 @@ import io
 import re
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Final
 
-from peermoe.columns import Column
+from peermoe.columns.record import UNREADABLE_VALUE
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import get_declarations
-from peermoe.data.fhir.mapping import BIRTH_DATE, ColumnSources, map_columns
+from peermoe.data.fhir import values, visit
+from peermoe.data.fhir.index import MISSING_DOCUMENT, ResourceIndex
+from peermoe.data.fhir.mapping import map_columns
 from peermoe.data.fhir.reader import ResourceFile
-from peermoe.data.fhir.resources import Resource, Value, parse_time
+from peermoe.data.fhir.resources import Resource
 from peermoe.data.notes import Notes, create_label_parser, parse_notes
 from peermoe.errors import InputError
 from peermoe.progress import ProgressCallback
 from peermoe.text import normalise_text
 
-# LOINC's answers for the Emergency Severity Index.
-_ESI_LEVELS: Final = {
-    "LA21567-5": "1",
-    "LA21752-3": "2",
-    "LA21753-1": "3",
-    "LA21754-9": "4",
-    "LA21755-6": "5",
+# Why a value is not used. The errors need a correction of the export.
+_NOTICES: Final = {
+    visit.OTHER_VALUE: "the visit has the value of an earlier source, or of another time",
+    visit.AMBIGUOUS_ORDER: "the times do not show which value is the first, so the most abnormal applies",
+    values.ABSENT_VALUE: "the resource has no value",
+    values.OTHER_SUBJECT: "its subject or focus is not the encounter's patient",
 }
-# Younger patients' ages are in days.
-_MIN_AGE_YEARS: Final = 2
-
-
-def _supersedes(resource: Resource, earlier: Resource) -> bool:
-    """`earlier` is from an older file. A deletion stands unless both state that it was undone later."""
-    if resource.updated_at is None or earlier.updated_at is None:
-        return not earlier.is_removed
-    return resource.updated_at > earlier.updated_at or (
-        resource.updated_at == earlier.updated_at and not earlier.is_removed
-    )
-
-
-def _format_age(birth_date: str, encounter: Resource) -> str:
-    with suppress(ValueError):
-        start, birth = parse_time(encounter.start).date(), parse_time(birth_date).date()
-        years = start.year - birth.year - ((start.month, start.day) < (birth.month, birth.day))
-        # A year or a month of birth gives no age in days.
-        has_day = len(birth_date) >= len("YYYY-MM-DD")
-        return f"{(start - birth).days} days" if years < _MIN_AGE_YEARS and has_day else f"{years} years"
-    return ""
+_ERRORS: Final = {
+    UNREADABLE_VALUE: "its type is not supported, or an age lacks the date of the visit",
+    values.UNREADABLE_ATTACHMENT: "the document has no attachment with `data` in plain text, HTML or RTF",
+    values.UNKNOWN_MODIFIER: "the resource has a modifierExtension or implicitRules",
+    MISSING_DOCUMENT: "no file has the document to which it appends",
+}
+_AMBIGUOUS_LABEL: Final = "the times do not show which label is the latest, so the visit is not trained on"
 
 
 class EncounterTable:
@@ -69,116 +55,98 @@ class EncounterTable:
         report_progress = partial(on_progress, "joining FHIR resources", 0, 1)
         if [(path, id(file)) for path, file in files.items()] == [(p, id(f)) for p, f in self._files.items()]:
             return
-        self._files, self.errors = files, [problem for file in files.values() for problem in file.problems]
-        current: dict[str, tuple[Path, Resource]] = {}
+        self.errors = [problem for file in files.values() for problem in file.problems]
+        locations: dict[str, tuple[Path, int]] = {}
         for path, file in files.items():
-            for resource in file.resources:
-                if resource.key not in current or _supersedes(resource, current[resource.key][1]):
-                    current[resource.key] = path, resource
+            locations |= {resource.key: (path, resource.line_number) for resource in file.resources}
             report_progress()
-        resources = {key: resource for key, (_, resource) in current.items()}
-        encounters = [
-            resource
-            for key, resource in resources.items()
-            if key.startswith("Encounter/")
-            and resource.values
-            and not resources.get(resource.parent, resource).is_removed
-        ]
-        self.notices = self._describe_unused_resources(current)
+        index = ResourceIndex(
+            (rank, item) for rank, file in enumerate(files.values()) for item in file.resources
+        )
+        encounters = sorted(
+            (item for key, item in index.resources.items() if _is_current_encounter(index, key, item)),
+            key=lambda item: (item.time.start, item.key),
+        )
+        self.notices = _describe_unused_resources(files, index, locations)
 
-        def locate_row(match: re.Match[str]) -> str:
-            path, encounter = current[encounters[int(match[1]) - 2].key]
-            return f"{path}, row {encounter.line_number}"
+        def locate_resource(key: str) -> str:
+            return "{}, row {}".format(*locations[key])
 
-        content = self._format_table(encounters, resources, report_progress)
+        content, unused = self._format_table(index, encounters, report_progress)
         try:
             self.notes = parse_notes(self.path, content, self._labels, self._note_format, on_progress)
             problems, self.notes = self.notes.problems, replace(self.notes, problems=[])
         except InputError as error:
             problems = [str(error)]
         # The table's row numbers mean nothing to a user.
-        located = (
-            re.sub(rf"{re.escape(str(self.path))}, row (?!1\b)(\d+)", locate_row, item) for item in problems
-        )
+        pattern = re.compile(rf"{re.escape(str(self.path))}, row (?!1\b)(\d+)")
+        located = (pattern.sub(lambda m: locate_resource(encounters[int(m[1]) - 2].key), p) for p in problems)
         self.errors += [re.sub(r" rows: [\d, .]+\)$", " rows)", problem) for problem in located]
-
-    def _describe_unused_resources(self, current: Mapping[str, tuple[Path, Resource]]) -> list[str]:
-        notices = [
-            f"{path} is not used, because none of its resources is a source of a column"
-            for path, file in self._files.items()
-            if not any(resource.values or resource.is_removed for resource in file.resources)
-        ]
-        orphan_counts = Counter(
-            path
-            for key, (path, resource) in current.items()
-            if resource.values
-            and not key.startswith(("Encounter/", "Patient/"))
-            and resource.parent not in current
-        )
-        return notices + [
-            f"{path}: {count} resources are not used, because no file has their Encounter"
-            for path, count in orphan_counts.items()
-        ]
+        for (column, reason), keys in sorted(unused.items()):
+            is_label = (column, reason) == (self._note_format.label_column, visit.AMBIGUOUS_ORDER)
+            description = _AMBIGUOUS_LABEL if is_label else (_NOTICES | _ERRORS)[reason]
+            (self.errors if is_label or reason in _ERRORS else self.notices).append(
+                f"{locate_resource(min(keys, key=locations.__getitem__))}: a value of column {column!r} is "
+                f"not used, because {description} ({len(keys)} in all)"
+            )
+        self._files = files
 
     def _format_table(
-        self,
-        encounters: Sequence[Resource],
-        resources: Mapping[str, Resource],
-        report_progress: Callable[[], None],
-    ) -> str:
+        self, index: ResourceIndex, encounters: Sequence[Resource], report_progress: Callable[[], None]
+    ) -> tuple[str, dict[tuple[str, str], list[str]]]:
+        """Also return, by column and reason, the key of each unused value's resource."""
         children: dict[str, list[Resource]] = {}
-        for resource in resources.values():
-            if resource.values:
-                children.setdefault(resource.parent, []).append(resource)
+        for resource in index.resources.values():
+            for key in index.list_encounters(resource) if resource.values else ():
+                children.setdefault(key, []).append(resource)
         columns, parse_label = map_columns(self._note_format), create_label_parser(self._labels)
         declarations = get_declarations(self._note_format)
-        content = io.StringIO(newline="")
+        content, unused = io.StringIO(newline=""), dict[tuple[str, str], list[str]]()
         writer = csv.writer(content, quoting=csv.QUOTE_ALL)
         writer.writerow(
             [self._note_format.id_column or "encounter_id", "visit_date", *(c.name for c in columns)]
         )
         for encounter in encounters:
-            related = list_related_resources(encounter, resources, children.get(encounter.key, ()))
-            label = _format_label(_select_value(columns[0], related[::-1], encounter), parse_label)
-            cells = [label, *select_cells(declarations, columns[1:], related, encounter)]
+            item = visit.Visit(
+                index, encounter, children.get(encounter.key, ()), index.list_subjects(encounter)
+            )
+            cells = [
+                item.select_label(columns[0], parse_label),
+                *item.select_cells(declarations, columns[1:]),
+            ]
             # Normalised text has one line, so each row has one too.
-            writer.writerow(map(normalise_text, [encounter.key.partition("/")[2], encounter.start, *cells]))
+            writer.writerow([*map(normalise_text, [encounter.key.partition("/")[2], item.start]), *cells])
+            for value in item.unused:
+                unused.setdefault((value.column, value.reason), []).append(value.key)
             report_progress()
-        return content.getvalue()
+        return content.getvalue(), unused
 
 
-def list_related_resources(
-    encounter: Resource, resources: Mapping[str, Resource], children: Sequence[Resource]
-) -> list[Resource]:
-    """Return the encounter, its patient and `children`, oldest first."""
-    patient = [resources[encounter.parent]] if encounter.parent in resources else []
-    return sorted(
-        [encounter, *patient, *children], key=lambda item: (item.effective_at or 0, item.updated_at or 0)
-    )
+def _is_current_encounter(index: ResourceIndex, key: str, resource: Resource) -> bool:
+    if not key.startswith("Encounter/") or resource.is_withdrawn or resource.is_removed:
+        return False
+    return not any(index.resources.get(item, resource).is_removed for item in index.list_subjects(resource))
 
 
-def select_cells(
-    declarations: Sequence[Column],
-    columns: Sequence[ColumnSources],
-    related: list[Resource],
-    encounter: Resource,
+def _describe_unused_resources(
+    files: Mapping[Path, ResourceFile], index: ResourceIndex, locations: Mapping[str, tuple[Path, int]]
 ) -> list[str]:
-    """A corrected note is the latest value. A measurement at triage is the earliest."""
-    cells = [_select_value(columns[0], related[::-1], encounter).text]
-    for column, declaration in zip(columns[1:], declarations[1:], strict=True):
-        value = _select_value(column, related, encounter)
-        cells.append("; ".join(value.codes) if declaration.type == "code" and value.codes else value.text)
-    return cells
-
-
-def _format_label(value: Value, parse_label: Callable[[str], int | None]) -> str:
-    codes = (_ESI_LEVELS.get(code, code) for code in value.codes)
-    return next((code for code in codes if parse_label(code) not in (None, -1)), value.text)
-
-
-def _select_value(column: ColumnSources, resources: Sequence[Resource], encounter: Resource) -> Value:
-    for source in column.sources:
-        for name, value in (item for resource in resources for item in resource.values):
-            if name == source:
-                return Value(_format_age(value.text, encounter)) if source == BIRTH_DATE else value
-    return Value("")
+    notices = [
+        f"{path} is not used, because none of its resources is a source of a column"
+        for path, file in files.items()
+        if not any(
+            item.values or item.is_removed or item.is_withdrawn or item.key.startswith("Encounter/")
+            for item in file.resources
+        )
+    ]
+    orphan_counts = Counter(
+        locations[key][0]
+        for key, resource in index.resources.items()
+        if resource.values
+        and not key.startswith(("Encounter/", "Patient/"))
+        and index.resources.keys().isdisjoint(index.list_encounters(resource))
+    )
+    return notices + [
+        f"{path}: {count} resources are not used, because no file has their Encounter"
+        for path, count in orphan_counts.items()
+    ]
