@@ -10,6 +10,7 @@ import psycopg
 import pytest
 import sqlalchemy
 
+from peermoe.clinic.ingestion import IngestionProgress
 from peermoe.columns.declaration import parse_declaration
 from peermoe.config import NoteFormat
 from peermoe.data.exports import ExportDirectory, check_exports
@@ -40,10 +41,10 @@ def url(server_url):
 
 
 class Follower:
-    def __init__(self, directory, url, query=QUERY):
+    def __init__(self, directory, url, query=QUERY, sql_directory=None):
         self._now = time.time()
         note_format = NoteFormat(sql_url=url, sql_query=query)
-        self._exports = ExportDirectory(directory, LABELS, note_format, lambda: self._now)
+        self._exports = ExportDirectory(directory, LABELS, note_format, lambda: self._now, sql_directory)
 
     def poll_notes(self):
         """Return the last snapshot of a query and of the read that follows it."""
@@ -93,6 +94,8 @@ def test_insertions_corrections_and_deletions_apply(url, tmp_path, monkeypatch):
         ("SELECT text FROM visits", "lacks the column 'label'"),
         ("SELECT text, 9 AS label FROM visits", "unknown label '9'"),
         ("SELECT text, text::int AS label FROM visits", "InvalidTextRepresentation"),
+        ("SELECT text, label FROM visits WHERE to_tsquery(text || ' a') IS NULL", "SyntaxError"),
+        ("SELECT text::regclass AS text, label FROM visits", 'relation "..." does not exist'),
         ("SELECT text::bytea, label FROM visits", "cast it to text"),
         ("SELECT * FROM visits FOR UPDATE", "read-only transaction"),
         ("DELETE FROM visits RETURNING *", "sql_query failed"),
@@ -123,7 +126,7 @@ def test_database_without_an_encoding_is_read_as_utf8(url):
 
 @pytest.mark.timeout(60)
 def test_frozen_server_ends_the_query(url, monkeypatch):
-    monkeypatch.setattr("peermoe.data.sql._POSTGRESQL_TIMEOUT_S", 2)
+    monkeypatch.setattr("peermoe.data.sql._QUERY_TIMEOUT_S", 2)
     note_format = NoteFormat(sql_url=url, sql_query="SELECT generate_series(1, 5000)")
     with psycopg.connect(url, autocommit=True) as connection, ExitStack() as stack:
 
@@ -195,3 +198,67 @@ def test_interval_follows_the_query_and_not_the_drivers_import(
     assert b"cough" in source.path.read_bytes()
     source.update_file(due_s, advance_clock)
     assert b"cough" not in source.path.read_bytes()
+
+
+@pytest.fixture
+def sqlite_url(tmp_path):
+    url = f"sqlite:///{tmp_path}/ehr.sqlite"
+    execute_sql(url, "CREATE TABLE visits AS SELECT 1 AS visit_id, 'cough' AS text, 4 AS label")
+    (tmp_path / "exports").mkdir()
+    (tmp_path / "exports" / "train.csv").write_text("text,label\nrash,5\n")
+    return url
+
+
+@pytest.mark.parametrize("has_mount_point", [False, True])
+def test_result_does_not_hide_a_missing_export_directory(sqlite_url, tmp_path, has_mount_point):
+    directory = tmp_path / "exports"
+    follower = Follower(directory, sqlite_url, sql_directory=tmp_path / "sql")
+    assert sorted(follower.poll_notes().train.texts) == ["cough", "rash"]
+    directory.rename(tmp_path / "unmounted")
+    if has_mount_point:
+        directory.mkdir()
+    execute_sql(sqlite_url, "UPDATE visits SET text = 'fall'")
+    snapshot = follower.poll_notes()
+    assert (sorted(snapshot.train.texts), snapshot.problem) == (["cough", "rash"], "missing")
+    assert directory.exists() == has_mount_point and not list(directory.glob("*"))
+    (tmp_path / "unmounted").rename(directory)
+    snapshot = follower.poll_notes()
+    assert (sorted(snapshot.train.texts), snapshot.problem) == (["fall", "rash"], None)
+    assert not list((tmp_path / "sql").iterdir())
+
+
+def test_result_of_a_read_only_export_directory_is_used_and_survives_a_restart(
+    sqlite_url, tmp_path, monkeypatch
+):
+    # The user may be root, for whom permissions do not apply.
+    monkeypatch.setattr("peermoe.data.sql.os.access", lambda *_: False)
+    arguments = tmp_path / "exports", sqlite_url, QUERY, tmp_path / "sql"
+    assert sorted((follower := Follower(*arguments)).poll_notes().train.texts) == ["cough", "rash"]
+    execute_sql(sqlite_url, "UPDATE visits SET text = 'fall'")
+    assert sorted(follower.poll_notes().train.texts) == ["fall", "rash"]
+    (tmp_path / "ehr.sqlite").unlink()
+    assert sorted(Follower(*arguments).poll_notes().train.texts) == ["fall", "rash"]
+    assert [path.name for path in (tmp_path / "exports").iterdir()] == ["train.csv"]
+
+
+def test_sqlite_error_quotes_no_value(sqlite_url):
+    with pytest.raises(InputError, match="OperationalError") as error:
+        fetch_result(NoteFormat(sql_url=sqlite_url, sql_query="SELECT json_extract('{}', text) FROM visits"))
+    assert "cough" not in str(error.value)
+
+
+@pytest.mark.timeout(60)
+def test_endless_sqlite_query_ends_and_releases_its_lock(sqlite_url, monkeypatch):
+    monkeypatch.setattr("peermoe.data.sql._QUERY_TIMEOUT_S", 1)
+    query = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM visits, r"
+    with pytest.raises(InputError, match="no result within 1 s"):
+        fetch_result(NoteFormat(sql_url=sqlite_url, sql_query=query))
+    execute_sql(f"{sqlite_url}?timeout=50", "DELETE FROM visits")
+
+
+def test_throttle_never_sleeps_while_a_query_holds_its_locks(sqlite_url, monkeypatch):
+    progress, pauses = IngestionProgress(), []
+    progress.is_throttled = lambda: True
+    monkeypatch.setattr("peermoe.clinic.ingestion.time.sleep", pauses.append)
+    fetch_result(NoteFormat(sql_url=sqlite_url, sql_query=QUERY), progress.report_progress)
+    assert (progress.report_count, pauses) == (1, [])

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -16,10 +17,11 @@ from peermoe.blobs.offer import Offer
 from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES
 from peermoe.blobs.store import Entry
 from peermoe.blobs.upload import place_blobs
-from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.context import ClinicContext, report_refusal
 from peermoe.clinic.core import author as core
 from peermoe.clinic.core.author import Stage, Submission
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.job_errors import convert_job_errors
 from peermoe.clinic.key_shares import encode_own_copy, read_own_copy
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import Masking
@@ -216,10 +218,14 @@ class Author:
             # Its event concerns the previous masking.
             await asyncio.wait([blob.fsync])
         try:
-            masked, masking, transfer = await context.worker.run_sized(4 * shape.size, mask_values)
-        except ValueError as error:
-            context.link.report_problem("invalid_delta", f"expert {previous.expert}: {error}")
-            self.handle_event(core.Masked(submission, RefusalError("invalid_delta", str(error))))
+            with convert_job_errors():
+                try:
+                    masked, masking, transfer = await context.worker.run_sized(4 * shape.size, mask_values)
+                except ValueError as error:
+                    raise RefusalError("invalid_delta", str(error)) from error
+        except RefusalError as error:
+            context.link.report_problem(error.code, f"expert {previous.expert}: {error}")
+            self.handle_event(core.Masked(submission, error))
             return
         blob.offer, blob.seeds, blob.unmasked = Offer(transfer, submission.priority), masked.seeds, None
         context.link.discard_declaration(previous)
@@ -227,13 +233,12 @@ class Author:
         self.handle_event(core.Masked(submission, declaration))
 
     async def _fsync_copy(self, submission: Submission, blob: _Blob) -> None:
-        entry = Entry(
-            submission.pin, blob.offer.transfer.data, encode_own_copy(submission.declaration, blob.seeds)
-        )
         reach_crash_point("author.before_fsync")
         try:
-            self._check_backlog(submission)
-            await self._holder.hold_blobs([entry])
+            with convert_job_errors():
+                metadata = encode_own_copy(submission.declaration, blob.seeds)
+                self._check_backlog(submission)
+                await self._holder.hold_blobs([Entry(submission.pin, blob.offer.transfer.data, metadata)])
         except RefusalError as error:
             self.handle_event(core.Fsynced(submission, error))
         else:
@@ -263,9 +268,11 @@ class Author:
         shares = {
             name: index % SHARE_COUNT for index, name in enumerate(masking.key_holders if masking else ())
         }
-        holders = await place_blobs(
-            self._context.exchange, {submission.pin: offer}, submission.candidates, 2, shares
-        )
+        holders: Sequence[str] = ()
+        with report_refusal(self._context.link), convert_job_errors():
+            holders = await place_blobs(
+                self._context.exchange, {submission.pin: offer}, submission.candidates, 2, shares
+            )
         if len(holders) >= 2:
             reach_crash_point("author.after_upload")
         self.handle_event(core.Uploaded(submission, len(holders), holders))

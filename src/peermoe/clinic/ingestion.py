@@ -16,6 +16,7 @@ from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.health import HealthReporter
 from peermoe.data.exports import ExportDirectory, ExportSnapshot, LinkInodes
 from peermoe.data.notes import Notes
+from peermoe.data.sql import QUERY_ACTIVITY
 from peermoe.errors import RefusalError
 from peermoe.model.filtering import FilteredTrainer, PreparedNotes
 from peermoe.model.protocol import Trainer
@@ -72,6 +73,9 @@ class IngestionProgress:
     def report_progress(self, activity: str, completed_count: int, total_count: int) -> None:
         self.description = f"{activity}: {min(completed_count / max(total_count, 1), 1):.0%}"
         self.report_count += 1
+        if activity == QUERY_ACTIVITY:
+            # A pause would prolong the query's locks. It also runs on another thread.
+            return
         if time.monotonic() - self._logged_at >= _LOG_INTERVAL_S:
             self._logged_at = time.monotonic()
             logger.info("%s", self.description)

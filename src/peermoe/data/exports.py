@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from itertools import permutations
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -18,7 +19,7 @@ from peermoe.data.selection import NoteSelection
 from peermoe.data.sql import SqlSource, fetch_result
 from peermoe.data.table import MissingHeaderError
 from peermoe.data.workbook import WORKBOOK_SUFFIXES
-from peermoe.errors import InputError
+from peermoe.errors import InputError, convert_input_errors
 from peermoe.progress import ProgressCallback, ignore_progress
 
 # How long a file must be unchanged before it is read.
@@ -163,9 +164,15 @@ def _describe_unsupported_file(path: Path) -> str | None:
 class _ExportReader:
     """Creates the files' readers, and combines their notes."""
 
-    def __init__(self, directory: Path, labels: Sequence[str], note_format: NoteFormat) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        labels: Sequence[str],
+        note_format: NoteFormat,
+        sql_directory: Path | None = None,
+    ) -> None:
         self._labels, self._note_format = labels, note_format
-        self.sql = SqlSource(directory, labels, note_format)
+        self.sql = SqlSource(directory, labels, note_format, sql_directory)
         # One for the training files, and one for the test files.
         self._tables = [
             EncounterTable(directory / f"{name}{FHIR_SUFFIX}", labels, note_format)
@@ -175,7 +182,7 @@ class _ExportReader:
     def create_reader(self, path: Path) -> NoteReader | ResourceReader:
         if path.suffix.lower() == FHIR_SUFFIX:
             return ResourceReader(path, self._note_format)
-        return self.sql.reader if path == self.sql.path else NoteReader(path, self._labels, self._note_format)
+        return self.sql.readers.get(path) or NoteReader(path, self._labels, self._note_format)
 
     def build_snapshot(
         self,
@@ -218,9 +225,15 @@ class ExportDirectory:
         labels: Sequence[str],
         note_format: NoteFormat,
         clock: Callable[[], float] = time.time,
+        sql_directory: Path | None = None,
     ) -> None:
+        """`sql_directory` has the result of `sql_query` while `directory` cannot. Only it is ever created."""
         self._directory, self._clock = directory, clock
-        self._reader = _ExportReader(directory, labels, note_format)
+        self._reader = _ExportReader(directory, labels, note_format, sql_directory)
+        self._has_sql = bool(note_format.sql_url)
+        # Of the directory when it last had other exports than the result of `sql_query`.
+        self._inode: int | None = None
+        self._snapshot = ExportSnapshot(Notes([], []), None, [])
         self._files: dict[Path, _ExportFile] = {}
         self._is_first_poll = True
         # Whether the last poll has only listed the files.
@@ -230,9 +243,39 @@ class ExportDirectory:
         self._listing, self._sql_error = _Listing({}, [], {}), ""
 
     def poll_notes(self, on_progress: ProgressCallback = ignore_progress) -> ExportSnapshot | None:
-        """Return all notes if anything changed since the last call."""
-        self._reader.sql.update_file(self._clock(), on_progress)
-        previous, self._fingerprint, now = self._fingerprint, None, self._clock()
+        """Return all notes if anything changed since the last call. No export makes this raise."""
+        previous = self._snapshot
+        try:
+            with convert_input_errors(self._directory):
+                snapshot = self._poll_changes(on_progress)
+        except InputError as error:
+            failure = replace(previous, errors=[str(error)], problem="unreadable")
+            snapshot = None if previous.errors == failure.errors else failure
+        self._snapshot = snapshot or previous
+        return snapshot
+
+    def _list_exports(self) -> _Listing:
+        listing, sql = _list_directory(self._directory), self._reader.sql
+        if not self._has_sql or listing.error:
+            return listing
+        if listing.statuses.keys() - {sql.path}:
+            self._inode = listing.inode
+        elif self._inode not in (None, listing.inode):
+            # The result of the query must not hide that the other notes are gone.
+            return listing._replace(
+                error=f"export directory {self._directory} has been replaced by one without exports; mount "
+                "it again, or restart the clinic"
+            )
+        with suppress(FileNotFoundError):
+            status = sql.state_path.stat()
+            listing.statuses.pop(sql.path, None)
+            listing.statuses[sql.state_path] = status
+        return listing
+
+    def _poll_changes(self, on_progress: ProgressCallback) -> ExportSnapshot | None:
+        sql = self._reader.sql
+        has_written = sql.update_file(self._clock(), on_progress, lambda: not self._list_exports().error)
+        previous, self._fingerprint, now = None if has_written else self._fingerprint, None, self._clock()
         fingerprint = _fingerprint_directory(self._directory)
         is_due = any(file.read_at is not None and now >= file.read_at for file in self._files.values())
         is_due |= self._reader.sql.error != self._sql_error
@@ -246,7 +289,7 @@ class ExportDirectory:
     def _read_changes(self, on_progress: ProgressCallback) -> bool:
         """Return whether the snapshot has changed."""
         # The links are listed before the files are read, because their share can vanish during a long read.
-        previous, listing = self._listing, _list_directory(self._directory)
+        previous, listing = self._listing, self._list_exports()
         has_changed = not listing.error and self._update_files(listing.statuses, on_progress)
         has_changed |= self._is_first_poll or listing.error != previous.error
         has_changed |= self._reader.sql.error != self._sql_error
@@ -288,6 +331,11 @@ class ExportDirectory:
 
     def _update_files(self, statuses: Mapping[Path, os.stat_result], on_progress: ProgressCallback) -> bool:
         has_changed, now = bool(self._files.keys() - statuses.keys()), self._clock()
+        # The result of `sql_query` keeps its notes when it moves to the other directory.
+        sql = self._reader.sql
+        for source, target in permutations(sql.readers, 2):
+            if source in self._files and target in statuses and target not in self._files:
+                self._files[target] = replace(self._files[source], reader=sql.readers[target])
         self._files = {
             path: self._files.get(path) or _ExportFile(self._reader.create_reader(path)) for path in statuses
         }
@@ -312,7 +360,8 @@ class ExportDirectory:
             return True
         notes = None
         try:
-            notes = file.reader.read_notes(on_progress)
+            with convert_input_errors(path):
+                notes = file.reader.read_notes(on_progress)
         except InputError as error:
             error_message = str(error)
         if not self._is_first_poll and _has_changed(path, file.fingerprint):
@@ -336,7 +385,8 @@ def check_export_file(path: Path, labels: Sequence[str], note_format: NoteFormat
     """Read one export as if it were alone in its directory."""
     if path.suffix.lower() == FHIR_SUFFIX:
         raise InputError(f"{path} has only a part of each visit; name its directory, or a CSV file")
-    notes = NoteReader(path, labels, note_format).read_notes()
+    with convert_input_errors(path):
+        notes = NoteReader(path, labels, note_format).read_notes()
     problems = list(notes.problems)
     selection = NoteSelection({path: notes}, bool(note_format.id_column), problems, problems)
     return replace(selection.concatenate_notes(), problems=problems)
@@ -351,7 +401,8 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
     if note_format.sql_url:
         status = listing.statuses.get(reader.sql.path)
         try:
-            notes = reader.sql.reader.read_content(fetch_result(note_format).content)
+            with convert_input_errors("the result of sql_query"):
+                notes = reader.sql.readers[reader.sql.path].read_content(fetch_result(note_format).content)
             exports[reader.sql.path] = notes, status.st_mtime_ns if status else time.time_ns()
         except InputError as error:
             errors.append(sql_error := str(error))
@@ -360,7 +411,9 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
             if message := _describe_unsupported_file(path):
                 errors.append(message)
             else:
-                exports[path] = reader.create_reader(path).read_notes(), listing.statuses[path].st_mtime_ns
+                with convert_input_errors(path):
+                    notes = reader.create_reader(path).read_notes()
+                exports[path] = notes, listing.statuses[path].st_mtime_ns
         except InputError as error:
             # An NDJSON file, or a text file or workbook without the columns, may be something else.
             lacks_header = isinstance(error, MissingHeaderError) and path.suffix.lower() not in (
@@ -375,7 +428,8 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
             f"{directory} has no train.csv, and no other .csv, .tsv, .txt or .xlsx file of training notes"
         )
         raise InputError(". ".join([message, *errors, *listing.unread_entries]))
-    snapshot = reader.build_snapshot(exports, errors, listing.unread_entries)
+    with convert_input_errors(directory):
+        snapshot = reader.build_snapshot(exports, errors, listing.unread_entries)
     if snapshot.train.skipped_row_count and not snapshot.train.texts:
         message = (
             f"{directory}: none of the {snapshot.train.skipped_row_count} training rows has both text in "

@@ -1,8 +1,6 @@
 """Answers prediction requests on threads of their own, each from one bundle."""
 
 import contextlib
-import logging
-import traceback
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -11,11 +9,9 @@ import msgspec
 
 from peermoe.columns import Note, count_characters
 from peermoe.environment import Environment
-from peermoe.errors import RefusalError
+from peermoe.errors import RefusalError, log_redacted_error
 from peermoe.model.protocol import SHARED
 from peermoe.serving.bundle import Bundle
-
-logger = logging.getLogger(__name__)
 
 # A text costs as much as this many further characters.
 _TEXT_OVERHEAD = 64
@@ -39,11 +35,8 @@ def redact_trainer_errors() -> Iterator[None]:
     except RefusalError:
         raise
     except Exception as error:
-        frames = "".join(traceback.format_tb(error.__traceback__))
-        logger.error("the trainer raised %s\n%s", type(error).__name__, frames)
-        raise RefusalError(
-            "trainer_failed", f"the trainer raised {type(error).__name__}; see the clinic's log"
-        ) from None
+        message = log_redacted_error("the trainer", error)
+        raise RefusalError("trainer_failed", f"{message}; see the clinic's log") from None
 
 
 class Predictor:

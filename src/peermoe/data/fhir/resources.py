@@ -17,7 +17,7 @@ from peermoe.data.fhir.values import (
     has_modifier,
     select_elements,
 )
-from peermoe.errors import InputError
+from peermoe.errors import InputError, convert_input_errors
 
 # The source of a document of another type that appends to, replaces or transforms a document.
 RELATED_SOURCE: Final = "DocumentReference.relatesTo"
@@ -172,13 +172,10 @@ def _convert_resource(content: Any, line_number: int, sources: Set[str], url: st
 
 def parse_resources(line: bytes, line_number: int, sources: Set[str]) -> list[Resource]:
     """Return the line's resource, or the resources and deletions of its bundle. Raises InputError."""
-    try:
-        return _convert_resource(msgspec.json.decode(line), line_number, sources)
-    except (msgspec.MsgspecError, RecursionError) as error:
-        raise InputError(f"invalid FHIR JSON ({error})") from None
-    except UnicodeDecodeError:
-        raise InputError("the line is not valid utf-8") from None
-    except InputError:
-        raise
-    except Exception as error:
-        raise InputError(f"the resource cannot be read ({type(error).__name__})") from None
+    with convert_input_errors("the resource"):
+        try:
+            return _convert_resource(msgspec.json.decode(line), line_number, sources)
+        except (msgspec.MsgspecError, RecursionError) as error:
+            raise InputError(f"invalid FHIR JSON ({error})") from None
+        except UnicodeDecodeError:
+            raise InputError("the line is not valid utf-8") from None
