@@ -68,13 +68,14 @@ class Coordinator:
         self.sent_steps = {}
         self.state = None
         self.unacknowledged = []
+        self.adopted_position = (0, 0)
         self._schedule = schedule
-        self.start_recovery(replay_batches(local_tail).membership, is_current=False)
+        self.start_recovery(replay_batches(local_tail), is_current=False)
 
-    def start_recovery(self, membership, is_current):
+    def start_recovery(self, state, is_current):
         self._schedule.counts["recoveries"] += 1
         nonce = f"nonce-{self._schedule.counts['recoveries']}"
-        self.machine = Recovery(membership, self.local_tail, nonce, self._schedule.page_bytes)
+        self.machine = Recovery(state, self.local_tail, nonce, self._schedule.page_bytes)
         self.machine.is_membership_current = is_current
 
     def start_call(self, name):
@@ -84,6 +85,8 @@ class Coordinator:
 
     def finish_call(self, name):
         call = self.calls.pop(name)
+        # A superseded coordinator's request has a lower epoch, and is refused before any comparison.
+        assert not call.reply.conflict_sequence, f"an epoch would replace an acknowledged batch at {name}"
         if isinstance(call.machine, Replication):
             self.sent_steps[name] = call.sent_step
             for witness in (name, *call.machine.list_uncommitted_acknowledgers()):
@@ -91,6 +94,12 @@ class Coordinator:
                     call.machine.handle_failure(witness)
             if call.sent_step < self._schedule.expiry_step:
                 return
+        if isinstance(machine := call.machine, Recovery) and call.reply.position.last_index:
+            position = call.reply.position
+            machine.is_membership_current &= (
+                position.last_epoch,
+                position.last_index,
+            ) <= self.adopted_position
         call.machine.handle_reply(name, call.request, call.reply)
         self.advance_epoch()
 
@@ -99,9 +108,10 @@ class Coordinator:
         if isinstance(machine, Recovery):
             if machine.adopted is not None:
                 state = replay_batches(machine.adopted)
-                if not machine.is_valid_for(state.membership):
+                self.adopted_position = machine.adopted[-1].epoch, machine.adopted[-1].index
+                if not (machine.is_valid_for(state.membership) and machine.is_proven_for(state)):
                     self._schedule.counts["stale_memberships"] += 1
-                    self.start_recovery(state.membership, is_current=True)
+                    self.start_recovery(state, is_current=True)
                     return
                 self.state, self.unacknowledged = state, list(machine.adopted)
                 self.machine = Replication(
@@ -110,6 +120,8 @@ class Coordinator:
                     machine.nonce,
                     machine.adopted,
                     self._schedule.page_bytes,
+                    state.domains.get_witness_domain,
+                    machine.list_voters(),
                 )
                 self.append_record(EpochStarted(epoch=machine.epoch))
         elif self.unacknowledged and machine.committed_index >= self.unacknowledged[-1].index:
@@ -128,10 +140,11 @@ class Coordinator:
 
 
 class LedgerSchedule:
-    def __init__(self, seed):
+    def __init__(self, seed, founder_count=None):
         self.random = random.Random(seed)
         self.counts = Counter()
-        self.witnesses = {f"witness-{index}": WitnessNode() for index in range(self.random.choice((3, 5)))}
+        founder_count = founder_count or self.random.choice((3, 5))
+        self.witnesses = {f"witness-{index}": WitnessNode() for index in range(founder_count)}
         self.names = list(self.witnesses)
         self.acknowledged = [create_genesis_batch(create_genesis(witnesses=self.names))]
         self.coordinators = []

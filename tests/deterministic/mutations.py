@@ -50,9 +50,13 @@ def _ignore_last_epoch(original, recovery, witness, request, reply):
     original(recovery, witness, request, replace(reply, position=replace(reply.position, last_epoch=1 << 30)))
 
 
-def _count_empty_witnesses(original, group, replies, min_count):
+def _count_empty_witnesses(original, group, replies):
     voters = {name: replace(reply, is_voter=True, promised_epoch=1) for name, reply in replies.items()}
-    return original(group, voters, min_count)
+    return original(group, voters)
+
+
+def _trust_all_answers(original, group, replies, get_domain):
+    return replies.keys() >= set(group) or original(group, replies, get_domain)
 
 
 def _skip_parent_check(original, tracker, clinic, message):
@@ -311,6 +315,11 @@ MUTATIONS |= {name: Mutation("operator", edit.target, edit) for name, edit in JO
 # Only the schedules of `test_witness_addition.py` add witnesses.
 ADDITION_MUTATIONS = {
     "stale-membership": Mutation("ledger", "peermoe.ledger.recovery.Recovery.is_valid_for", lambda *_: True),
+    "old-domain-recovers": Mutation("ledger", "peermoe.ledger.recovery._has_current_voters", lambda *_: True),
+    "old-domain-commits": Mutation(
+        "ledger", "peermoe.ledger.replication.Replication.list_unconfirmed", lambda *_: set()
+    ),
+    "empty-founders-recover": Mutation("ledger", "peermoe.ledger.recovery._is_proven", _trust_all_answers),
     "no-joint-quorums": Mutation(
         "ledger", "peermoe.ledger.state.Membership", lambda original, names, _: original(names)
     ),

@@ -8,22 +8,22 @@ import pytest
 from peermoe.ledger.membership import count_majority, count_recovery_quorum
 from peermoe.ledger.records import NodeEnrolled, WitnessesAdded, WitnessesJoining
 from tests.deterministic.ledger_schedule import LedgerSchedule, WitnessNode
-from tests.deterministic.mutations import ADDITION_MUTATIONS, apply_mutation
+from tests.deterministic.mutations import apply_mutation
 from tests.support.sweeps import mark_exhaustive
 
 
 class AdditionSchedule(LedgerSchedule):
     """Its steps are longer than the base schedule's, so that an epoch has time for several commits."""
 
-    def __init__(self, seed):
-        super().__init__(seed)
+    def __init__(self, seed, founder_count=None, witness_count=None):
+        super().__init__(seed, founder_count)
         self.founder_count = len(self.names)
-        for index in range(self.founder_count, self.random.choice((6, 7, 9, 9))):
+        for index in range(self.founder_count, witness_count or self.random.choice((6, 7, 9, 9))):
             self.witnesses[f"witness-{index}"] = WitnessNode()
         self.names = list(self.witnesses)
 
-    def run_faults(self):
-        weights = {
+    def list_fault_weights(self):
+        return {
             self.advance_call: 10,
             self.propose_record: 8,
             self.add_witnesses: 8,
@@ -35,6 +35,9 @@ class AdditionSchedule(LedgerSchedule):
             self.lose_disk: self.random.choice((0, 4)),
             self.copy_history: 6,
         }
+
+    def run_faults(self):
+        weights = self.list_fault_weights()
         self.start_coordinator(None, None)
         for action in self.random.choices(list(weights), list(weights.values()), k=120):
             action(self.random.choice(self.names), self.random.choice(self.coordinators))
@@ -54,6 +57,8 @@ class AdditionSchedule(LedgerSchedule):
             self.counts["additions"] += 1
             coordinator.append_record(WitnessesAdded(names=state.joining_witnesses), self.step % 3 == 0)
         elif names := self.names[len(state.membership.names) :][: self.random.choice((1, 6, 6))]:
+            if not state.membership.allows_addition(names, state.domains.get_witness_domain):
+                return
             for name in (name for name in names if not state.get_keys("witness", name)):
                 coordinator.append_record(NodeEnrolled(name=name, role="witness", key=name, invitation=name))
             coordinator.append_record(WitnessesJoining(names=tuple(names)))
@@ -79,10 +84,10 @@ class AdditionSchedule(LedgerSchedule):
             super().lose_disk(name, coordinator)
 
 
-def run_schedules(seeds):
+def run_schedules(seeds, create_schedule=AdditionSchedule):
     counts = Counter()
     for seed in seeds:
-        schedule = AdditionSchedule(seed)
+        schedule = create_schedule(seed)
         with contextlib.ExitStack() as stack:
             for node in schedule.witnesses.values():
                 stack.callback(node.database.close)
@@ -99,7 +104,9 @@ def test_additions_keep_every_acknowledged_batch(first_seed):
     assert min(counts[name] for name in ("additions", "stale_memberships", "disk_losses")) > 10
 
 
-@pytest.mark.parametrize("name", mark_exhaustive(list(ADDITION_MUTATIONS), excluding=["stale-membership"]))
+@pytest.mark.parametrize(
+    "name", mark_exhaustive(["stale-membership", "no-joint-quorums"], excluding=["stale-membership"])
+)
 def test_schedules_detect_a_weaker_rule(name):
     with apply_mutation(name), pytest.raises(AssertionError, match=r"acknowledged|differs"):
         run_schedules(range(400))

@@ -5,13 +5,10 @@ import itertools
 
 import pytest
 
-from peermoe.coordinator import ledger_driver
 from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.enrolment.genesis import count_witnesses
 from peermoe.ledger import records
-from peermoe.ledger.batch import create_genesis_batch
 from peermoe.ledger.membership import Membership, count_majority, count_recovery_quorum
-from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.state import RuleViolationError, create_state
 from peermoe.ledger.witness import Promise
 from peermoe.runtime.tasks import TaskOwner
@@ -21,7 +18,6 @@ from tests.ledger.test_replication import (
     WitnessConnection,
     create_driver,
     create_witness,
-    exchange_requests,
 )
 
 
@@ -109,20 +105,7 @@ def test_warnings_name_a_missing_domain_a_missing_standby_and_founders_in_one_do
     assert "has no standby" in standby
 
 
-def test_recovery_reads_the_position_of_each_awaited_witness_until_it_stops_waiting():
-    witnesses = {name: create_witness() for name in "abcdef"}
-    recovery = Recovery(Membership(tuple(witnesses)), [create_genesis_batch(create_genesis(witnesses))], "x")
-    recovery.awaited = witnesses
-    assert exchange_requests(recovery, witnesses, "abcde").adopted is None
-    assert recovery.is_waiting
-    recovery.stop_waiting()
-    assert recovery.adopted
-
-
-async def test_commit_survives_a_domain_with_old_disks_although_its_other_copies_answer_last(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setattr(ledger_driver, "_POSITION_TIMEOUT_S", 3600)
+async def test_commit_survives_a_domain_with_old_disks_although_its_other_copies_answer_last(tmp_path):
     connections = {name: WitnessConnection(name) for name in "abcdef"}
 
     def start_driver(name, tasks, silent_names):
@@ -135,6 +118,13 @@ async def test_commit_survives_a_domain_with_old_disks_although_its_other_copies
 
     driver = start_driver("first", tasks := TaskOwner(), "")
     state = await driver.start_epoch()
+    joins = [
+        records.ClinicJoined(clinic=name, key=name, domain=domain, witness=name)
+        for name, domain in zip(connections, "xxyyzz", strict=True)
+    ]
+    for record in joins:
+        state.apply_record(record)
+    await driver.commit_records(joins, state)
     for name in "ef":
         connections[name].is_open.clear()
     state.apply_record(record := records.ClinicJoined(clinic="x", key="x"))

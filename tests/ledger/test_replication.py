@@ -13,7 +13,6 @@ from peermoe.errors import FencedError
 from peermoe.ledger.batch import create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.lease import LeaseView
 from peermoe.ledger.log import LOG_SCHEMA
-from peermoe.ledger.membership import Membership
 from peermoe.ledger.records import ClinicJoined, EpochStarted
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.replication import Replication
@@ -23,8 +22,8 @@ from tests.ledger.builders import create_genesis
 
 NO_LEADER_VIEW = msgspec.msgpack.encode(LeaseView())
 NAMES = ("a", "b", "c", "d", "e")
-MEMBERSHIP = Membership(tuple(NAMES))
 GENESIS = create_genesis_batch(create_genesis(NAMES))
+STATE = replay_batches([GENESIS])
 
 
 def create_empty_witness():
@@ -57,10 +56,17 @@ def exchange_requests(machine, witnesses, names):
 
 
 class Writer:
-    def __init__(self, witnesses, names=NAMES):
-        recovery = exchange_requests(Recovery(MEMBERSHIP, [GENESIS], str(id(self))), witnesses, names)
-        self.state = replay_batches(recovery.adopted)
-        self.replication = Replication(MEMBERSHIP, recovery.epoch, recovery.nonce, recovery.adopted)
+    def __init__(self, witnesses, names=NAMES, recovery=None):
+        recovery = exchange_requests(recovery or Recovery(STATE, [GENESIS], str(id(self))), witnesses, names)
+        self.state = state = replay_batches(recovery.adopted)
+        self.replication = Replication(
+            state.membership,
+            recovery.epoch,
+            recovery.nonce,
+            recovery.adopted,
+            get_domain=state.domains.get_witness_domain,
+            recovered=recovery.list_voters(),
+        )
         self.batches = list(recovery.adopted)
         self._witnesses = witnesses
         self.append_record(EpochStarted(epoch=recovery.epoch))
@@ -123,7 +129,7 @@ def test_witness_accepts_only_a_chain_that_extends_its_log(witnesses):
 
 
 def test_commit_needs_a_majority_and_recovery_one_more(witnesses):
-    assert exchange_requests(Recovery(MEMBERSHIP, [GENESIS], "x"), witnesses, "abc").adopted is None
+    assert exchange_requests(Recovery(STATE, [GENESIS], "x"), witnesses, "abc").adopted is None
     writer = Writer(witnesses, "abcd")
     assert not writer.commit_join("x", "ab")
     assert writer.replicate_log("abc")
@@ -137,7 +143,7 @@ def test_record_survives_an_old_disk_an_absent_one_and_the_coordinator_disk(witn
 
 
 def start_recovery(witnesses, names):
-    return exchange_requests(Recovery(MEMBERSHIP, [GENESIS], "x"), witnesses, names)
+    return exchange_requests(Recovery(STATE, [GENESIS], "x"), witnesses, names)
 
 
 @pytest.mark.parametrize("create_second", [create_empty_witness, create_witness], ids=["empty", "old"])
@@ -191,7 +197,7 @@ def test_recovery_reads_only_the_batches_that_the_local_copy_lacks(witnesses):
     writer = Writer(witnesses)
     for clinic in "xyz":
         writer.commit_join(clinic, NAMES)
-    recovery, read_count = Recovery(MEMBERSHIP, writer.batches[:-1], "x"), 0
+    recovery, read_count = Recovery(STATE, writer.batches[:-1], "x"), 0
     while recovery.adopted is None:
         for name in NAMES:
             if request := recovery.get_request(name):

@@ -422,7 +422,9 @@ class ClinicNode:
         known = self.model.list_known_versions()
         versions = {} if omits_known else {expert: number for expert, number in known.items() if number > 0}
         versions |= {e: number for e, number in self._served_numbers.items() if number > known.get(e, 0)}
-        return Evidence() if self.adopt_state else Evidence(max(sequences), versions)
+        return (
+            Evidence() if self.adopt_state else Evidence(max(sequences), versions, self.rounds.round_number)
+        )
 
     def _list_held_blobs(self) -> list[control.Held]:
         """The adoption of a state directory discards the clinic's own contributions."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from typing import Annotated
 
 import msgspec
@@ -9,7 +10,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from peermoe.config import MAX_DOMAIN_LENGTH
-from peermoe.coordinator.attribution import send_operator_event
+from peermoe.coordinator.attribution import read_attribution, send_operator_event
 from peermoe.coordinator.core import events
 from peermoe.coordinator.dashboard.links import create_link
 from peermoe.coordinator.dashboard.recorder import HistoryRecorder
@@ -198,10 +199,11 @@ class CoordinatorApi:
     async def _accept_loss(self, request: web.Request) -> web.Response:
         ledger = self._service.ledger
         if ledger.loss_gate.is_blocking and not ledger.find_leader():
-            loss = ledger.loss_gate.accept_loss()
-        elif unaccepted := self._service.get_view().state.losses.unaccepted:
-            loss = unaccepted
-            send_operator_event(self._service, request, events.EnrolmentDecided([LossAccepted()]))
+            actor, reason = read_attribution(request)
+            loss = ledger.loss_gate.accept_loss(LossAccepted().add_attribution(actor, time.time(), reason))
+        elif unaccepted := (state := self._service.get_view().state).losses.unaccepted:
+            loss, record = unaccepted, LossAccepted(epoch=state.epoch)
+            send_operator_event(self._service, request, events.EnrolmentDecided([record]))
             await self._service.wait_for_commit()
         else:
             raise RefusalError("not_found", "no clinic has reported a record that the ledger lacks")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import secrets
@@ -65,9 +66,6 @@ _CALL_BYTES = 600
 _COMMIT_CALL_COUNT = 4
 # Until the ledger runs, a witness without a vote keeps its connection this long against another key.
 _KEY_TURN_S = 15.0
-# More witnesses than this share failure domains, whose disks can all be old at once. So a recovery that has
-# its quorum waits this long for the positions of the other connected ones.
-_MAX_INDEPENDENT_COUNT, _POSITION_TIMEOUT_S = 5, 0.5
 
 
 class _Call(NamedTuple):
@@ -148,6 +146,8 @@ class LedgerDriver:
         self._tail_bytes = self._snapshot_bytes = 0
         # The state and the (epoch, index) of the last adopted log, until a later log is known to exist.
         self._adopted_log: tuple[LedgerState, tuple[int, int]] | None = None
+        # A log that may lack records may predate a witness's enrolment, and must not keep that witness out.
+        self._is_adopted_log_trusted = False
         # The connections whose last answer was that of a voter with a promise.
         self._voting_connections: set[Connection] = set()
         # The (name, key) of each witness in this recovery, of its voters, and of the voters that an adopted
@@ -291,6 +291,13 @@ class LedgerDriver:
         identities = {connection.identity for connection in self._waiting_views}
         if unclaimed := sorted({name for name, _, key in identities if self._lacks_valid_claim(name, key)}):
             wait = f"{wait}; {_describe_missing_claim(', '.join(unclaimed))}"
+        if isinstance(self._machine, Recovery) and self._machine.is_waiting:
+            wait = f"{wait}; those that have answered do not prove yet that they have every committed record"
+        if isinstance(self._machine, Replication) and (names := self._machine.list_unconfirmed()):
+            wait = (
+                f"{wait}; {', '.join(sorted(names))} have restarted, perhaps from old disks, so those of one "
+                "domain count as one; start or replace the absent witnesses, or restart this coordinator"
+            )
         if empty := ", ".join(sorted(self._non_voters & self.connections.keys())):
             return f"{wait}; those with an empty disk ({empty}) count only if every witness answers"
         return wait
@@ -376,7 +383,7 @@ class LedgerDriver:
     def _lacks_valid_claim(self, name: str, key: str) -> bool:
         """This coordinator's own copy cannot tell, because it may predate the enrolment of `key`."""
         try:
-            if self._adopted_log:
+            if self._adopted_log and self._is_adopted_log_trusted:
                 self.check_claimed_key(self._adopted_log[0], name, key)
         except RefusalError:
             return True
@@ -385,7 +392,8 @@ class LedgerDriver:
     async def start_epoch(self) -> LedgerState:
         """Wait until the lease expires. Then acquire an epoch, adopt the log, and return its state once
         the epoch's first record is committed."""
-        self._is_starting, retry_delay_s = True, POLL_S
+        self._is_starting = True
+        retry_delays_s = (min(POLL_S * 4 ** min(index, 8), _MAX_RETRY_DELAY_S) for index in itertools.count())
         while True:
             self._set_machine(None)
             self._replica = replica = Replica(self._archive, await self._archive.read_tail())
@@ -398,8 +406,16 @@ class LedgerDriver:
             last_batch = recovery.adopted[-1]
             adopted_log = state, (last_batch.epoch, last_batch.index)
             self._adopted_log = adopted_log
-            if not recovery.is_valid_for(state.membership):
+            self._is_adopted_log_trusted = is_proven = recovery.is_proven_for(state)
+            # The recovery has assumed other witnesses or domains than the adopted log has.
+            if not recovery.is_valid_for(state.membership) or (recovery.requires_proof and not is_proven):
                 continue
+            doubt = "" if is_proven else recovery.describe_doubt(state.membership)
+            must_wait = partial(self.loss_gate.check_log, state, doubt, recovery.find_replaced_batch())
+            if doubt and must_wait():
+                await self._wait_for_newer_log(next(retry_delays_s))
+                continue
+            self._is_adopted_log_trusted = True
             if keys := {key for name, key in self._recovery_witnesses if self._lacks_valid_claim(name, key)}:
                 await self.fetch_claims(keys)
                 # A late reply may have reset it, which would skip the checks below.
@@ -420,12 +436,21 @@ class LedgerDriver:
             if unenrolled := {voter for voter in self._recovery_voters if _is_other_key(state, *voter)}:
                 self._unenrolled_voters |= unenrolled
                 continue
-            if (loss_records := self.loss_gate.list_start_records(state)) is None:
-                await self._wait_for_newer_log(retry_delay_s)
-                retry_delay_s = min(4 * retry_delay_s, _MAX_RETRY_DELAY_S)
+            if must_wait():
+                await self._wait_for_newer_log(next(retry_delays_s))
                 continue
+            loss_records = self.loss_gate.take_start_records(recovery.epoch)
             self._unenrolled_voters.clear()
-            self._set_machine(Replication(state.membership, recovery.epoch, recovery.nonce, recovery.adopted))
+            self._set_machine(
+                Replication(
+                    state.membership,
+                    recovery.epoch,
+                    recovery.nonce,
+                    recovery.adopted,
+                    get_domain=state.domains.get_witness_domain,
+                    recovered=recovery.list_voters(),
+                )
+            )
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
             # The adopted log may allow the grant that this coordinator's older copy has denied.
@@ -466,12 +491,13 @@ class LedgerDriver:
         """Another coordinator may also have extended the log since it was read, so this has a timeout."""
         self._set_machine(None)
         self._release_lease()
-        connections = set(self.connections.values())
+        connections, silent = set(self.connections.values()), set(self._call_times)
         await self.changed.wait_until(
             lambda: (
                 not self.loss_gate.is_blocking
                 or self._votes.find_leader()
                 or not connections.issuperset(self.connections.values())
+                or not silent.issubset(self._call_times)
             ),
             timeout_s,
         )
@@ -504,9 +530,9 @@ class LedgerDriver:
         """
         replication = self._machine
         assert isinstance(replication, Replication)
-        assert replication.last_sequence + len(records) == state.sequence, "the ledger would have a gap"
         numbered = list(enumerate(records, replication.last_sequence + 1))
         replication.membership = state.membership
+        replication.accept_losses(state.losses.accepted_epoch)
         batch = replication.append_batch(encode_payload(records), state.sequence)
         self.changed.notify_waiters()
         self._unarchived.append((batch, numbered, False))
@@ -557,40 +583,35 @@ class LedgerDriver:
             self._recovery_witnesses, self._recovery_voters = set(), set()
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)
-            self._set_machine(recovery := Recovery(self.membership, replica.tail, secrets.token_hex(16)))
-            recovery.is_membership_current = self._adopted_log is not None
-            if len({*self._witnesses, *self.connections}) > _MAX_INDEPENDENT_COUNT:
-                recovery.awaited = self.connections
-                self._tasks.start_task(self._limit_position_wait(recovery))
-            if self.loss_gate.loss:
-                # The first quorum to answer may omit the one witness that has the records.
-                recovery.min_voter_count = self._count_answering()
+            state = self._adopted_log[0] if self._adopted_log else replica.state
+            self._set_machine(recovery := Recovery(state, replica.tail, secrets.token_hex(16)))
+            recovery.is_membership_current, recovery.connected = (
+                self._adopted_log is not None,
+                self.connections,
+            )
+            # The first quorum to answer may omit the one witness that has the records.
+            recovery.awaits_all = self.loss_gate.loss is not None
+            if self.loss_gate.has_consent:
+                recovery.stop_waiting(self.connections.keys() - self.list_stalled_witnesses())
             is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
-            was_collecting = False
+            was_collecting = was_waiting = False
             while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
-                awaits_absent = self.loss_gate.loss and self._count_answering() < max(
-                    recovery.min_voter_count, count_recovery_quorum(len(self._witnesses))
-                )
-                is_stuck = awaits_absent or (was_collecting and recovery.is_collecting_promises)
-                if is_stuck and not self.is_throttled:
+                if was_waiting and recovery.is_waiting and recovery.requires_proof and not self.is_throttled:
+                    recovery.stop_waiting(self.connections.keys() - self.list_stalled_witnesses())
+                    self.changed.notify_waiters()
+                    was_collecting = False
+                elif was_collecting and recovery.is_collecting_promises and not self.is_throttled:
                     break
-                was_collecting = recovery.is_collecting_promises and not self.is_throttled
+                else:
+                    was_collecting = recovery.is_collecting_promises and not self.is_throttled
+                was_waiting = recovery.is_waiting and not self.is_throttled
             if recovery.adopted is not None:
                 return recovery
             self._set_machine(None)
             if recovery.epoch:
                 self._release_lease()
                 await asyncio.sleep(random.uniform(0, _CANDIDATE_DELAY_S))
-
-    async def _limit_position_wait(self, recovery: Recovery) -> None:
-        await self.changed.wait_until(lambda: recovery.is_waiting or self._machine is not recovery)
-        await asyncio.sleep(_POSITION_TIMEOUT_S)
-        recovery.stop_waiting()
-        self.changed.notify_waiters()
-
-    def _count_answering(self) -> int:
-        return len(self.connections.keys() - self.list_stalled_witnesses())
 
     def _is_decided(self, recovery: Recovery | None, witness_count: int) -> bool:
         if not self._votes.is_leaderless or (recovery and recovery.adopted):
@@ -736,7 +757,7 @@ class LedgerDriver:
                 position = reply.position.last_epoch, reply.position.last_index
                 if self._adopted_log and position > self._adopted_log[1]:
                     self._adopted_log = None
-                    machine.membership, machine.is_membership_current = self.membership, False
+                    machine.state, machine.is_membership_current = self.get_known_state(), False
                 self._recovery_witnesses.add(voter := (name, connection.identity.key))
                 if voter in self._unenrolled_voters:
                     reply = msgspec.structs.replace(reply, is_voter=False)

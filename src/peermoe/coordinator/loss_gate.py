@@ -1,4 +1,4 @@
-"""Keeps an epoch from starting on a log that lacks committed records, until the operator consents.
+"""Keeps an epoch from starting on a log that may lack committed records, until the operator consents.
 
 Its first commit would outrank the newer log of a witness that may still return.
 """
@@ -6,7 +6,10 @@ Its first commit would outrank the newer log of a witness that may still return.
 import logging
 from collections.abc import Callable
 
-from peermoe.ledger.losses import Evidence, describe_loss, find_loss
+import msgspec
+
+from peermoe.ledger.batch import Batch
+from peermoe.ledger.losses import Evidence, create_loss, describe_loss, find_loss
 from peermoe.ledger.records import LossAccepted, Record, RecordsLost
 from peermoe.ledger.state import LedgerState
 from peermoe.transport.connection import Connection
@@ -21,34 +24,53 @@ class LossGate:
         # What the last adopted log lacked. It is remembered, because its clinics may disconnect.
         self.loss: RecordsLost | None = None
         self._seen: dict[str, Evidence] = {}
-        self._accepted_sequence = 0
+        # The operator's consent, and the last sequence of the log to which it applies.
+        self._consent: tuple[LossAccepted, int] | None = None
+
+    @property
+    def has_consent(self) -> bool:
+        return bool(self.loss and self._consent and self._consent[1] == self.loss.kept_sequence)
 
     @property
     def is_blocking(self) -> bool:
-        return self.loss is not None and self.loss.kept_sequence != self._accepted_sequence
+        return self.loss is not None and not self.has_consent
 
     def add_evidence(self, connection: Connection, evidence: Evidence) -> None:
         self._evidence[connection] = evidence
         connection.closed.add_done_callback(lambda _: self._evidence.pop(connection, None))
 
-    def list_start_records(self, state: LedgerState) -> list[Record] | None:
-        """Return the records that follow `EpochStarted` on the adopted `state`, or None if it must wait."""
+    def check_log(self, state: LedgerState, doubt: str, replaced: Batch | None) -> bool:
+        """Return whether the epoch must wait.
+
+        `doubt` says why the adopted `state` is unproven, and `replaced` is a committed batch that it lacks.
+        """
         self._seen |= {
             connection.identity.name: evidence
             for connection, evidence in self._evidence.items()
             if connection.identity.key not in state.revoked_keys
         }
-        self.loss = loss = find_loss(state.sequence, state.last_numbers, state.losses, self._seen)
+        loss = find_loss(state.sequence, state.round_number, state.last_numbers, state.losses, self._seen)
+        if replaced and replaced.epoch >= state.losses.accepted_epoch:
+            loss = loss or create_loss(state.sequence, {"this coordinator": replaced.last_sequence})
+        if doubt:
+            loss = msgspec.structs.replace(loss or create_loss(state.sequence, {}), doubt=doubt)
+        self.loss = loss
         if self.is_blocking:
             logger.error("%s", self.describe_wait())
-            return None
-        self.loss, self._seen, self._accepted_sequence = None, {}, 0
-        return [loss, LossAccepted()] if loss else []
+        return self.is_blocking
 
-    def accept_loss(self) -> RecordsLost:
+    def take_start_records(self, epoch: int) -> list[Record]:
+        """Return the records that follow `EpochStarted`, once `check_log` has returned False."""
+        records: list[Record] = []
+        if self.loss and self._consent:
+            records = [self.loss, msgspec.structs.replace(self._consent[0], epoch=epoch)]
+        self.loss, self._seen, self._consent = None, {}, None
+        return records
+
+    def accept_loss(self, record: LossAccepted) -> RecordsLost:
         """The consent applies only to the log that the operator was told of."""
         assert self.loss
-        self._accepted_sequence = self.loss.kept_sequence
+        self._consent = record, self.loss.kept_sequence
         self._notify_waiters()
         return self.loss
 

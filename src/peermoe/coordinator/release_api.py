@@ -105,7 +105,7 @@ class ReleaseApi:
     @Operation("Open the next round, whatever the interval", query=_RoundQuery)
     async def _open_round(self, request: web.Request) -> web.Response:
         state = self._service.get_view().state
-        number = decode_query(request, _RoundQuery).round or state.round_number + 1
+        number = decode_query(request, _RoundQuery).round or state.next_round_number
         send_operator_event(self._service, request, events.RoundRequested(number))
         return await self._answer_after_commit({"round": number, "has_opened": state.round_number >= number})
 

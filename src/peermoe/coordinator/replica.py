@@ -8,7 +8,8 @@ import msgspec
 from peermoe.coordinator.archive import WRITE_PERIOD_S, Archive, ArchiveEntry
 from peermoe.coordinator.dashboard.mirror import HistoryMirror, MirrorReply, MirrorRequest
 from peermoe.errors import RefusalError
-from peermoe.ledger.batch import Batch, is_chained, replay_batches
+from peermoe.ledger.batch import Batch, apply_batch, is_chained, replay_batches
+from peermoe.ledger.log import LogPosition
 from peermoe.transport import tls
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
@@ -21,9 +22,8 @@ _MAX_REDIAL_DOUBLINGS = 10
 class Follow(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """A standby's call to the active coordinator, answered once there is something that it lacks."""
 
-    first_index: int
-    last_index: int
-    last_hash: bytes
+    position: LogPosition
+    last_sequence: int
     mirror: MirrorRequest
 
 
@@ -75,11 +75,9 @@ class Replica:
     def _apply_batches(self, batches: list[Batch], starts_at_snapshot: bool) -> list[ArchiveEntry]:
         entries: list[ArchiveEntry] = []
         for batch in batches:
-            records, is_first = batch.decode_records(), starts_at_snapshot and not entries
-            if is_first:
+            if is_first := starts_at_snapshot and not entries:
                 self.tail, self.state = [], replay_batches([batch])
-            for _, record in () if is_first else records:
-                self.state.apply_record(record)
+            records = batch.decode_records() if is_first else apply_batch(self.state, batch)
             self.tail.append(batch)
             entries.append((batch, records, is_first))
         self.tail = self.tail[max(self.tail[-1].snapshot_index - self.tail[0].index, 0) :]
@@ -91,12 +89,9 @@ class Replica:
         if connection.identity.role != tls.COORDINATOR_ROLE:
             raise RefusalError("forbidden", "the node there is not a coordinator")
         while True:
-            request = Follow(
-                await self._archive.read_first_index(),
-                self._get_stored_index(),
-                self.tail[-1].compute_hash(),
-                mirror.create_request(connection),
-            )
+            first_index, last = await self._archive.read_first_index(), self.tail[-1]
+            position = LogPosition(first_index, self._get_stored_index(), last.epoch, last.compute_hash())
+            request = Follow(position, last.last_sequence, mirror.create_request(connection))
             reply = await connection.call_peer(request, Followed, is_watched=False)
             if not is_chained(reply.batches if reply.starts_at_snapshot else self.tail[-1:] + reply.batches):
                 raise RefusalError("bad_request", "the batches do not extend this standby's chain")

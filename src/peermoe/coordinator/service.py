@@ -18,6 +18,7 @@ from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.history_copier import HistoryCopier
 from peermoe.coordinator.leader_watch import LeaderWatch
 from peermoe.coordinator.lease_keeper import LeaseKeeper
+from peermoe.coordinator.ledger_conflicts import report_conflicts
 from peermoe.coordinator.ledger_driver import MIN_TAIL_BYTES, LedgerDriver
 from peermoe.coordinator.read_confirmation import NoTokensError, ReadConfirmation
 from peermoe.coordinator.sessions import Sessions
@@ -282,6 +283,7 @@ class CoordinatorService:
         tasks.start_service(committer.flush_outputs(self._environment.get_wall_time, start_effect))
         tasks.start_service(self._copier.copy_history())
         tasks.start_service(add_witnesses(self.ledger, core, self.wait_for_commit))
+        tasks.start_task(report_conflicts(self.ledger, core))
         tasks.start_service(self._lease.renew_lease(core.view))
         tasks.start_service(self.ledger.raise_when_fenced())
         try:

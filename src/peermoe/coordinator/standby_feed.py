@@ -48,13 +48,17 @@ class StandbyFeed:
             return await self.read_revocations(request.name)
         if not isinstance(request, Follow):
             raise RefusalError("catching_up", f"this coordinator does not serve {type(request).__name__}")
+        position = request.position
         while True:
             connection.watch_liveness(max(_KEEPALIVE_S, self._limiter.idle_probe_s))
             # This raises a RefusalError while this coordinator is not the active one.
             self._ledger.get_replication()
-            history: list[Batch] = await self._copier.read_page(request.first_index - 1)
+            history: list[Batch] = await self._copier.read_page(position.first_index - 1)
             replication = self._ledger.get_replication()
-            batches, starts_at_snapshot = replication.list_committed(request.last_index, request.last_hash)
+            if not replication.check_standby(position, request.last_sequence):
+                self._ledger.changed.notify_waiters()
+                raise RefusalError("catching_up", "the ledger lacks committed records of this standby")
+            batches, starts_at_snapshot = replication.list_committed(position.last_index, position.last_hash)
             mirror = self._ledger.mirror.create_reply(
                 connection, request.mirror, self._limiter.take_spare_tokens
             )

@@ -20,6 +20,11 @@ PAYLOAD_ERRORS = (zlib.error, zstandard.ZstdError, msgspec.DecodeError, UnicodeD
 _PRUNED_PREFIX = b"\0"
 _MAX_CONTENT_BYTES = 1 << 30
 _RECORDS_DECODER = msgspec.msgpack.Decoder(list[Record])
+_RAW_RECORDS_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
+
+
+class SequenceGapError(ValueError):
+    """A batch's records do not continue the ledger's sequence."""
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
@@ -75,6 +80,15 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
             raise zstandard.ZstdError(f"the frame header states more than {_MAX_CONTENT_BYTES} bytes")
         return zstandard.decompress(self.payload)
 
+    def check_sequence(self, previous_sequence: int) -> None:
+        """Raise SequenceGapError unless this batch's first record follows `previous_sequence`."""
+        count = 0 if self.is_snapshot else len(_RAW_RECORDS_DECODER.decode(self.decompress_payload()))
+        if self.last_sequence != previous_sequence + count:
+            raise SequenceGapError(
+                f"batch {self.index} has {count} records and last_sequence {self.last_sequence}, but follows "
+                f"sequence {previous_sequence}"
+            )
+
     def decode_records(self) -> list[tuple[int, Record]]:
         """Return (sequence, record) pairs."""
         if self.is_snapshot:
@@ -102,10 +116,23 @@ def count_batch_bytes(batches: Sequence[Batch]) -> int:
 
 
 def is_chained(batches: Sequence[Batch]) -> bool:
-    return all(
-        batch.index == previous.index + 1 and batch.previous_hash == previous.compute_hash()
-        for previous, batch in pairwise(batches)
-    )
+    """Whether each batch continues the index, the hash and the sequence of the previous one."""
+    for previous, batch in pairwise(batches):
+        if batch.index != previous.index + 1 or batch.previous_hash != previous.compute_hash():
+            return False
+        try:
+            batch.check_sequence(previous.last_sequence)
+        except (SequenceGapError, *PAYLOAD_ERRORS):
+            return False
+    return True
+
+
+def apply_batch(state: LedgerState, batch: Batch) -> list[tuple[int, Record]]:
+    """Return the applied (sequence, record) pairs. Raises SequenceGapError before it changes `state`."""
+    batch.check_sequence(state.sequence)
+    for _, record in (records := batch.decode_records()):
+        state.apply_record(record)
+    return records
 
 
 def replay_batches(batches: Iterable[Batch]) -> LedgerState:
@@ -119,6 +146,5 @@ def replay_batches(batches: Iterable[Batch]) -> LedgerState:
         assert isinstance(genesis, NetworkCreated)
         state = create_state(genesis)
     for batch in iterator:
-        for _, record in batch.decode_records():
-            state.apply_record(record)
+        apply_batch(state, batch)
     return state

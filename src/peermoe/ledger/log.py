@@ -50,7 +50,14 @@ ALTER TABLE log_state ADD COLUMN checksum BLOB;
 UPDATE log_state SET last_index = (SELECT IFNULL(MAX(batch_index), 0) FROM batches),
     checksum = '{_NO_CHECKSUM}'
 """
-LOG_SCHEMA = (_VERSION_1_SCHEMA, _VERSION_2_MIGRATION, _VERSION_3_MIGRATION, _VERSION_4_MIGRATION)
+_VERSION_5_MIGRATION = "ALTER TABLE log_state ADD COLUMN committed_index INTEGER DEFAULT 0"
+LOG_SCHEMA = (
+    _VERSION_1_SCHEMA,
+    _VERSION_2_MIGRATION,
+    _VERSION_3_MIGRATION,
+    _VERSION_4_MIGRATION,
+    _VERSION_5_MIGRATION,
+)
 
 # Two rounds of 1,200 clinics, before compression. A longer segment shares more, and takes more memory.
 SEGMENT_BYTES = 8 << 20
@@ -80,6 +87,16 @@ class LogState(NamedTuple):
     promise_nonce: str
     is_voter: int
     last_index: int
+    # The last batch that a witness knows to be committed.
+    committed_index: int
+
+    def compute_checksum(self) -> bytes:
+        """That of version 4 stays valid while `committed_index` is 0."""
+        return _compute_checksum(self[:-1] if self.committed_index == 0 else self)
+
+
+class CommittedConflictError(Exception):
+    """The batches would replace a committed one."""
 
 
 class _CorruptHistoryError(sqlite3.DatabaseError):
@@ -175,14 +192,14 @@ class BatchLog:
     def read_state(self) -> LogState:
         query = f"SELECT checksum, {', '.join(LogState._fields)} FROM log_state"
         row = self._database.execute(query).fetchone()
-        if row is None or row[0] not in (_compute_checksum(row[1:]), _NO_CHECKSUM):
+        if row is None or row[0] not in (LogState(*row[1:]).compute_checksum(), _NO_CHECKSUM):
             raise sqlite3.DatabaseError("the table log_state does not have its stored checksum")
         return LogState(*row[1:])
 
     def update_state(self, **fields: Any) -> None:
         state = self.read_state()._replace(**fields)
-        query = f"UPDATE log_state SET (checksum, {', '.join(LogState._fields)}) = (?, ?, ?, ?, ?, ?)"
-        self._database.execute(query, (_compute_checksum(state), *state))
+        query = f"UPDATE log_state SET (checksum, {', '.join(LogState._fields)}) = (?, ?, ?, ?, ?, ?, ?)"
+        self._database.execute(query, (state.compute_checksum(), *state))
 
     def get_position(self) -> LogPosition:
         state = self.read_state()
@@ -205,16 +222,26 @@ class BatchLog:
         if self._database.execute("SELECT checksum FROM log_state").fetchone() == (_NO_CHECKSUM,):
             self.update_state()
 
-    def extend_chain(self, batches: Sequence[Batch], *, starts_at_snapshot: bool) -> bool:
+    def extend_chain(
+        self,
+        batches: Sequence[Batch],
+        *,
+        starts_at_snapshot: bool,
+        committed_index: int = 0,
+        replaces_committed: bool = False,
+    ) -> bool:
         """Store chained `batches`, truncating from the first conflict. Return False if they do not attach.
 
         With `starts_at_snapshot` the first batch is a committed snapshot, which needs no predecessor.
+        Raises SequenceGapError and CommittedConflictError.
         """
         first, position = batches[0], self.get_position()
         is_attached = self._has_batch(position, first.index - 1, first.previous_hash)
         is_in_history = position.first_index > 1 and first.index <= position.first_index
         if not (is_attached or starts_at_snapshot or is_in_history):
             return False
+        if is_attached:
+            first.check_sequence(self._read_last_sequence(first.index - 1))
 
         def is_stored(batch: Batch) -> bool:
             # Everything up to a stored committed snapshot is committed, and so cannot conflict.
@@ -224,10 +251,16 @@ class BatchLog:
             )
 
         if new_batches := list(dropwhile(is_stored, batches)):
+            known_index = self.read_state().committed_index
+            if new_batches[0].index > known_index:
+                committed_index = max(committed_index, known_index)
+            elif not replaces_committed:
+                raise CommittedConflictError
             self._database.execute("DELETE FROM batches WHERE batch_index >= ?", (new_batches[0].index,))
             for batch in new_batches:
                 self._insert_batch(batch)
-            self.update_state(last_index=new_batches[-1].index)
+            last_index = new_batches[-1].index
+            self.update_state(last_index=last_index, committed_index=min(committed_index, last_index))
             if new_batches[0] is first and not is_attached:
                 self._link_history(first)
         return True
@@ -304,6 +337,11 @@ class BatchLog:
             ):
                 return after if before or (after and sequence + 1 in dict(after.decode_records())) else None
         raise sqlite3.DatabaseError(f"the index batches_by_sequence is wrong at sequence {sequence}")
+
+    def _read_last_sequence(self, index: int) -> int:
+        query = "SELECT batch_index, hash, content FROM batches WHERE batch_index = ?"
+        row = self._database.execute(query, (index,)).fetchone()
+        return (self._decode_last_row(*row) if row else self.read_batches(index, 0)[0]).last_sequence
 
     def _has_batch(self, position: LogPosition, index: int, batch_hash: bytes) -> bool:
         if not position.first_index <= index <= position.last_index:

@@ -19,6 +19,8 @@ class Evidence(msgspec.Struct, frozen=True, array_like=True):
     sequence: ReportedNumber = 0
     # expert -> the highest version number
     versions: dict[int, ReportedNumber] = {}
+    # The last round that it has been told of. It ignores those up to this number.
+    round: ReportedNumber = 0
 
 
 class LossIndex(msgspec.Struct):
@@ -30,15 +32,23 @@ class LossIndex(msgspec.Struct):
     promotion_offset: int = 0
     # The newest loss, until the operator has accepted it.
     unaccepted: RecordsLost | None = None
+    # The highest `RecordsLost.seen_round`, which every later round exceeds.
+    seen_round: int = 0
+    # The last `LossAccepted.epoch`. A copy of the ledger from before it may lose committed batches.
+    accepted_epoch: int = 0
 
     def get_min_number(self, expert: int) -> int:
         return self.served_numbers.get(expert, -1) + 1
 
 
 def find_loss(
-    sequence: int, numbers: Mapping[int, int], index: LossIndex, evidence: Mapping[str, Evidence]
+    sequence: int,
+    round_number: int,
+    numbers: Mapping[int, int],
+    index: LossIndex,
+    evidence: Mapping[str, Evidence],
 ) -> RecordsLost | None:
-    """Return what the clinics know beyond a ledger that ends at `sequence` with the versions `numbers`."""
+    """Return what the clinics know beyond a ledger that ends at `sequence`, `round_number` and `numbers`."""
     known_sequence = max(sequence + index.promotion_offset, index.seen_sequence)
     clinics, served_numbers = set(), dict[int, int]()
     for name, item in evidence.items():
@@ -46,7 +56,7 @@ def find_loss(
             if number > numbers.get(expert, number):
                 served_numbers[expert] = max(number, served_numbers.get(expert, 0))
                 clinics.add(name)
-        if item.sequence > known_sequence:
+        if item.sequence > known_sequence or item.round > max(round_number, index.seen_round):
             clinics.add(name)
     if not clinics:
         return None
@@ -55,10 +65,26 @@ def find_loss(
         seen_sequence=max(evidence[name].sequence for name in clinics),
         versions={expert: (numbers[expert], number) for expert, number in sorted(served_numbers.items())},
         clinics=tuple(sorted(clinics)[:_MAX_LISTED_COUNT]),
+        seen_round=max(evidence[name].round for name in clinics),
+    )
+
+
+def create_loss(sequence: int, committed_sequences: Mapping[str, int]) -> RecordsLost:
+    """`committed_sequences` has the last committed record of each copy that contradicts this ledger."""
+    return RecordsLost(
+        kept_sequence=sequence,
+        seen_sequence=max(committed_sequences.values(), default=sequence),
+        versions={},
+        clinics=tuple(sorted(committed_sequences)[:_MAX_LISTED_COUNT]),
     )
 
 
 def describe_loss(loss: RecordsLost) -> str:
+    if not loss.clinics:
+        return (
+            f"the witnesses may lack committed records after record {loss.kept_sequence} ({loss.doubt}), and "
+            "every save, promotion and revocation among them"
+        )
     parts = [
         f"versions {kept + 1} to {served} of expert {format_expert(expert)}"
         for expert, (kept, served) in list(loss.versions.items())[:_MAX_LISTED_COUNT]
@@ -67,6 +93,10 @@ def describe_loss(loss: RecordsLost) -> str:
         parts.append(f"versions of {unlisted_count} more experts")
     if loss.seen_sequence > loss.kept_sequence:
         parts.insert(0, f"at least records {loss.kept_sequence + 1} to {loss.seen_sequence}")
+    if not parts:
+        parts.append(
+            f"up to round {loss.seen_round}" if loss.seen_round else f"up to record {loss.seen_sequence}"
+        )
     return (
         f"the witnesses lack committed records that {', '.join(loss.clinics)} saw ({'; '.join(parts)}), and "
         "every save, promotion and revocation among them"

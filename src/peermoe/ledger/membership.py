@@ -1,10 +1,13 @@
 """Which witnesses vote, their quorums, and how further ones are added. See journal/witness-addition.md."""
 
-from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Set
 from typing import Final, NamedTuple
 
 MAX_WITNESS_COUNT: Final = 15
+
+# witness -> its host's failure domain
+GetDomain = Callable[[str], str | None]
 
 
 def count_majority(witness_count: int) -> int:
@@ -22,6 +25,32 @@ def count_shortfall(domains: Collection[str | None]) -> int:
     return max(count_recovery_quorum(len(domains)) - (len(domains) - lost_count), 0)
 
 
+def list_shared_domains(group: Collection[str], get_domain: GetDomain) -> list[set[str]]:
+    """Return the sets of several witnesses whose disks can be old at once.
+
+    A domain with the whole `group` is omitted, because no other witness could ever vouch for it.
+    """
+    by_domain = defaultdict(set)
+    for name in group:
+        if domain := get_domain(name):
+            by_domain[domain].add(name)
+    return [names for names in by_domain.values() if 1 < len(names) < len(group)]
+
+
+def has_current_quorum(
+    group: Collection[str], voters: Set[str], unconfirmed: Set[str], get_domain: GetDomain, quorum: int
+) -> bool:
+    """Whether `voters` are `quorum` of `group`, and at most one less without any domain's `unconfirmed` ones.
+
+    A majority and a recovery quorum share two witnesses, so each covers one old disk but not a domain's.
+    """
+    members = voters & set(group)
+    domains = list_shared_domains(group, get_domain) if unconfirmed else []
+    return len(members) >= quorum and all(
+        len(members - (names & unconfirmed)) >= quorum - 1 for names in domains
+    )
+
+
 class Membership(NamedTuple):
     """While witnesses are added, every quorum is needed among both `previous` and `names`."""
 
@@ -36,7 +65,7 @@ class Membership(NamedTuple):
         present = set(names)
         return all(len(present.intersection(group)) >= count_majority(len(group)) for group in self.groups)
 
-    def allows_addition(self, names: Collection[str], get_domain: Callable[[str], str | None]) -> bool:
+    def allows_addition(self, names: Collection[str], get_domain: GetDomain) -> bool:
         """An addition never makes the loss of a domain worse."""
         domains, added = list(map(get_domain, self.names)), list(map(get_domain, names))
         return (
@@ -45,7 +74,7 @@ class Membership(NamedTuple):
             and count_shortfall(domains + added) <= count_shortfall(domains)
         )
 
-    def choose_additions(self, ready: Collection[str], get_domain: Callable[[str], str | None]) -> list[str]:
+    def choose_additions(self, ready: Collection[str], get_domain: GetDomain) -> list[str]:
         """Return as many of `ready` as may be added, from the domains with the fewest witnesses first."""
         counts, remaining, ordered = Counter(map(get_domain, self.names)), sorted(ready), []
         while remaining:

@@ -8,7 +8,7 @@ from peermoe.ledger.state import LedgerState
 
 def _count_spent_rounds(state: LedgerState, round_count: int) -> int:
     """A ledger that has lost records may have lost any number of rounds."""
-    has_lost_records = state.losses.seen_sequence or state.losses.served_numbers
+    has_lost_records = state.losses.seen_sequence or state.losses.served_numbers or state.losses.seen_round
     return round_count if has_lost_records else min(state.round_number, round_count)
 
 

@@ -124,19 +124,26 @@ class EpochStarted(_Record, frozen=True, kw_only=True, tag="epoch_started"):
 
 
 class RecordsLost(_Record, frozen=True, kw_only=True, tag="records_lost"):
-    """Clinics have seen committed records that this ledger lacks, because its witnesses were stale."""
+    """This ledger lacks committed records, or may lack some, because its witnesses were stale."""
 
     kept_sequence: int
     # A lower bound of the lost ledger's end.
     seen_sequence: int
     # expert -> its last number in this ledger, and the highest that a clinic has seen
     versions: dict[int, tuple[int, int]]
-    # Some of those clinics.
+    # Some of the nodes that have seen those records.
     clinics: tuple[str, ...]
+    # The highest round that one of them has seen.
+    seen_round: int = 0
+    # Why the recovery could not prove that it has every committed record, if it could not.
+    doubt: str = ""
 
 
 class LossAccepted(OperatorRecord, frozen=True, kw_only=True, tag="loss_accepted"):
     """The operator has accepted every earlier `RecordsLost`."""
+
+    # That of the consent. Releases up to 0.4.0 did not record it.
+    epoch: int = 0
 
 
 class NodeEnrolled(_Record, frozen=True, kw_only=True, tag="node_enrolled"):

@@ -3,12 +3,21 @@
 The driver sends each witness `get_request(witness)`, one request at a time, and feeds back the reply.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import dropwhile
 
 from peermoe.ledger.batch import Batch, is_chained
 from peermoe.ledger.log import LogPosition
-from peermoe.ledger.membership import Membership, count_recovery_quorum
+from peermoe.ledger.membership import (
+    GetDomain,
+    Membership,
+    count_majority,
+    count_recovery_quorum,
+    has_current_quorum,
+    list_shared_domains,
+)
+from peermoe.ledger.records import PLACEHOLDER_PREFIX
+from peermoe.ledger.state import LedgerState
 from peermoe.ledger.witness import Promise, ReadBatches, WitnessReply, WitnessRequest
 
 PAGE_BYTES = 4 << 20
@@ -19,7 +28,7 @@ def _get_start_index(position: LogPosition) -> int:
     return max(position.snapshot_index, position.first_index)
 
 
-def _has_quorum(group: Collection[str], all_replies: Mapping[str, WitnessReply], min_count: int) -> bool:
+def _has_quorum(group: Collection[str], all_replies: Mapping[str, WitnessReply]) -> bool:
     """A witness that lost its disk counts as absent. Once all have answered, no other copy exists."""
     replies = [all_replies[name] for name in group if name in all_replies]
     voter_count = sum(reply.is_voter for reply in replies)
@@ -28,23 +37,63 @@ def _has_quorum(group: Collection[str], all_replies: Mapping[str, WitnessReply],
     if any(reply.promised_epoch for reply in replies):
         unused_count = sum(reply.is_voter and not reply.promised_epoch for reply in replies)
         voter_count -= max(unused_count - 1, 0)
-    return voter_count >= max(count_recovery_quorum(len(group)), min_count) or len(replies) == len(group)
+    return voter_count >= count_recovery_quorum(len(group)) or len(replies) == len(group)
+
+
+def _has_quorums(membership: Membership, *polls: Mapping[str, WitnessReply]) -> bool:
+    return all(_has_quorum(group, replies) for group in membership.groups for replies in polls)
+
+
+def _list_unconfirmed(replies: Mapping[str, WitnessReply]) -> set[str]:
+    return {name for name, reply in replies.items() if reply.is_voter and not reply.is_confirmed}
+
+
+def _has_current_voters(
+    group: Collection[str], replies: Mapping[str, WitnessReply], get_domain: GetDomain
+) -> bool:
+    """Whether each majority has an answering voter with a current disk, whichever domain was restored."""
+    voters = {name for name, reply in replies.items() if reply.is_voter}
+    quorum = count_recovery_quorum(len(group))
+    return has_current_quorum(group, voters, _list_unconfirmed(replies), get_domain, quorum)
+
+
+def _is_proven(group: Collection[str], replies: Mapping[str, WitnessReply], get_domain: GetDomain) -> bool:
+    """If all have answered, a record is lost only with a majority's disks, which empty ones would show."""
+    if not replies.keys() >= set(group):
+        return _has_current_voters(group, replies, get_domain)
+    # A witness with a new key has no vote, but keeps its log.
+    lost = {name for name in group if not (replies[name].is_voter or replies[name].position.last_index)}
+    for names in list_shared_domains(group, get_domain):
+        if lost and lost <= names:
+            lost |= names & _list_unconfirmed(replies)
+    return len(lost) < count_majority(len(group))
+
+
+def _is_founding(state: LedgerState) -> bool:
+    """Only `join` marks a founding witness, so those with keys in the genesis record start empty."""
+    has_placeholders = any(key.startswith(PLACEHOLDER_PREFIX) for key in state.genesis.witnesses.values())
+    return not (has_placeholders or state.joined_sequences)
 
 
 class Recovery:
-    """Only the adopted log tells who the witnesses are, so the caller must check `is_valid_for`."""
+    """Only the adopted log tells who the witnesses are, so the caller must check `is_valid_for`.
+
+    If `is_proven_for` then fails, the log may lack committed records. See journal/recovery-proof.md.
+    """
 
     def __init__(
-        self, membership: Membership, local_tail: list[Batch], nonce: str, page_bytes: int = PAGE_BYTES
+        self, state: LedgerState, local_tail: list[Batch], nonce: str, page_bytes: int = PAGE_BYTES
     ) -> None:
         """`local_tail` is the coordinator's copy from its last snapshot on, or the genesis batch."""
-        self.membership = membership
-        # Unless `membership` is that of the newest log, an unknown voter may have been added since.
+        # The newest that is known. It names the witnesses and their domains.
+        self.state = state
+        # Unless `state` is that of the newest log, an unknown voter may have been added since.
         self.is_membership_current = False
-        self.min_voter_count = 0
-        # Beyond a quorum, these are asked for their positions until `stop_waiting`.
-        self.awaited: Collection[str] = ()
-        self.is_waiting = False
+        # With a quorum, it waits for the proof and for the answers of these, until `stop_waiting`.
+        self.requires_proof, self.is_waiting = True, False
+        self.connected: Collection[str] = ()
+        # Otherwise a quorum of current voters does not wait for the other connected witnesses.
+        self.awaits_all = False
         self.epoch = 0
         # The adopted log from its last committed snapshot on, once recovery is complete.
         self.adopted: list[Batch] | None = None
@@ -56,6 +105,8 @@ class Recovery:
         self._replies: dict[str, WitnessReply] = {}
         self._promises: dict[str, WitnessReply] = {}
         self._positions: dict[str, WitnessReply] = {}
+        # The (epoch, index) in each witness's last reply to any request, unless it has failed since.
+        self._last_batches: dict[str, tuple[int, int]] = {}
         # Poll 0 collects the promises, and poll 1 the positions. A witness that promises early can lose its
         # disk and be caught up by the old coordinator, but only until a quorum has promised.
         self._poll = 0
@@ -82,6 +133,7 @@ class Recovery:
         return None
 
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
+        self._last_batches[witness] = reply.position.last_epoch, reply.position.last_index
         if request != self.get_request(witness):
             return
         if isinstance(request, ReadBatches):
@@ -95,47 +147,94 @@ class Recovery:
     def handle_failure(self, witness: str) -> None:
         """The witness stalled or disconnected, so it must promise again before it counts."""
         self._replies.pop(witness, None)
+        self._last_batches.pop(witness, None)
+        if not self.requires_proof:
+            self.connected = set(self.connected) - {witness}
         if witness == self._source:
             self._source = self._target = None
             self._advance_phase()
         elif self.is_waiting:
             self._advance_phase()
 
-    def stop_waiting(self) -> None:
-        self.awaited = ()
+    def stop_waiting(self, responsive: Collection[str]) -> None:
+        """Adopt the newest log of the `responsive` witnesses without a proof, to tell the operator of it."""
+        self.requires_proof, self.connected = False, responsive
         self._advance_phase()
 
     def is_valid_for(self, membership: Membership) -> bool:
         """Whether both polls had the quorums of `membership`. If not, a new recovery must start with it."""
-        polls = self._promises, self._positions
-        return all(_has_quorum(group, replies, 0) for group in membership.groups for replies in polls)
+        return _has_quorums(membership, self._promises, self._positions)
 
-    def _has_quorums(self) -> bool:
-        replies, min_count = self._replies, self.min_voter_count
-        if all(_has_quorum(group, replies, min(min_count, len(group))) for group in self.membership.groups):
+    def is_proven_for(self, state: LedgerState) -> bool:
+        """Whether the adopted log, whose state is `state`, has every committed record and the last epoch."""
+        return _is_founding(state) or all(
+            _is_proven(group, replies, state.domains.get_witness_domain)
+            for group in state.membership.groups
+            for replies in (self._promises, self._positions)
+        )
+
+    def find_replaced_batch(self) -> Batch | None:
+        """Return the last batch of the local copy, which is committed, if the adopted log contradicts it."""
+        assert self.adopted
+        last = self._local_tail[-1]
+        if last.index < max(self.adopted[0].index, 2):
+            return None
+        hashes = [batch.compute_hash() for batch in self.adopted if batch.index == last.index]
+        return None if last.compute_hash() in hashes else last
+
+    def list_voters(self) -> set[str]:
+        """Return the voters whose positions were read, and that have not failed since."""
+        return {name for name, reply in self._positions.items() if reply.is_voter and name in self._replies}
+
+    def describe_doubt(self, membership: Membership) -> str:
+        replies = {name: self._positions[name] for name in membership.names if name in self._positions}
+        subjects = {
+            "no answer": set(membership.names) - replies.keys(),
+            "an empty disk": {name for name, reply in replies.items() if not reply.is_voter},
+            "restarted, perhaps from an old disk": _list_unconfirmed(replies),
+        }
+        return "; ".join(f"{key}: {', '.join(sorted(names))}" for key, names in subjects.items() if names)
+
+    def _check_groups(self, predicate: Callable[[Collection[str]], bool]) -> bool:
+        membership = self.state.membership
+        if all(map(predicate, membership.groups)):
             return True
         # Most witnesses that a stale coordinator knows may have been destroyed since others were added.
-        unknown = {name for name, reply in replies.items() if reply.is_voter} - set(self.membership.names)
-        may_be_stale = bool(unknown) and not self.is_membership_current
-        return may_be_stale and _has_quorum(unknown.union(self.membership.names), replies, min_count)
+        unknown = {name for name, reply in self._replies.items() if reply.is_voter} - set(membership.names)
+        return bool(unknown) and not self.is_membership_current and predicate(unknown.union(membership.names))
+
+    def _must_wait(self) -> bool:
+        replies, get_domain = self._replies, self.state.domains.get_witness_domain
+        # A guess at the witnesses is checked against the newest log, which its quorum must then include.
+        is_guess = self._poll and not _has_quorums(self.state.membership, self._promises, replies)
+        if is_guess and max(map(self._last_batches.__getitem__, replies)) < max(self._last_batches.values()):
+            return True
+        if not replies.keys() >= set(self.connected) and (
+            self.awaits_all
+            or not self._check_groups(lambda group: _has_current_voters(group, replies, get_domain))
+        ):
+            return True
+        return self.requires_proof and not (
+            _is_founding(self.state)
+            or self._check_groups(lambda group: _is_proven(group, replies, get_domain))
+        )
 
     def _advance_phase(self) -> None:
-        self.is_waiting = False
-        if self._source or not self._has_quorums():
+        has_quorums = self._check_groups(lambda group: _has_quorum(group, self._replies))
+        self.is_waiting = has_quorums and not self._source and self._must_wait()
+        if self._source or self.is_waiting or not has_quorums:
             return
         if self.epoch == 0:
             seen_epochs = (reply.promised_epoch for reply in self._replies.values())
             self._raise_epoch(max(self._local_tail[-1].epoch, *seen_epochs) + 1)
         elif self._poll == 0:
             self._poll, self._promises, self._replies = 1, self._replies, {}
-        elif any(name not in self._replies for name in self.awaited):
-            self.is_waiting = True
         else:
             self._positions = dict(self._replies)
             self._choose_source()
 
     def _raise_epoch(self, epoch: int) -> None:
-        self.epoch, self._poll = epoch, 0
+        self.epoch, self._poll, self.is_waiting = epoch, 0, False
         self._replies.clear()
         self._source = self._target = None
 

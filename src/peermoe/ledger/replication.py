@@ -1,12 +1,18 @@
 """The coordinator's side of ledger replication within one epoch. No I/O; driven like `Recovery`."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Set
 from dataclasses import dataclass
 
 from peermoe.ledger.batch import Batch
 from peermoe.ledger.log import LogPosition
-from peermoe.ledger.membership import Membership, count_majority
+from peermoe.ledger.membership import (
+    GetDomain,
+    Membership,
+    count_majority,
+    has_current_quorum,
+    list_shared_domains,
+)
 from peermoe.ledger.recovery import PAGE_BYTES
 from peermoe.ledger.witness import Admit, Append, Promise, WitnessReply, WitnessRequest
 
@@ -24,8 +30,11 @@ class _Progress:
     promised_epoch: int = 0
     # The last poll in which the witness confirmed that this epoch is its highest.
     confirmed_poll: int = 0
-    # For a witness that is not a voter: the index, at least 1, that its admission requires.
+    # For a witness whose disk is empty or may be old: the index, at least 1, that its admission requires.
     admission: int | None = None
+    is_voter: bool = True
+    # It promised this epoch in the recovery, on its current connection, so it has forgotten no later one.
+    is_recovered: bool = False
 
 
 class Replication:
@@ -36,7 +45,11 @@ class Replication:
         nonce: str,
         adopted: list[Batch],
         page_bytes: int = PAGE_BYTES,
+        get_domain: GetDomain = lambda _: None,
+        recovered: Collection[str] = (),
     ) -> None:
+        """`recovered` is the result of `Recovery.list_voters`."""
+        self._get_domain = get_domain
         self._page_bytes = page_bytes
         # Every request carries the current poll. One up to `required_poll` gets a request of its own.
         self._poll = self.required_poll = 0
@@ -52,6 +65,10 @@ class Replication:
         # That of the last batch, committed or not. Any other witness gets the log, but counts in no quorum.
         self.membership = membership
         self._progress: dict[str, _Progress] = defaultdict(_Progress)
+        self._progress.update({name: _Progress(is_recovered=True) for name in recovered})
+        # Each witness or standby whose committed batches this log contradicts -> their last sequence.
+        self.conflicts: dict[str, int] = {}
+        self._accepted_epoch = 0
         self._tail = list(adopted)
         self._hashes = [batch.compute_hash() for batch in adopted]
         self._first_own_index = self.last_index + 1
@@ -73,11 +90,37 @@ class Replication:
     @property
     def is_fenced(self) -> bool:
         """Whether this epoch can never commit again. A superseded witness also blocks most admissions."""
-        return self.superseded_count > 0 and not self.membership.has_majority(
+        if not self.superseded_count:
+            return False
+        members = ((name, self._progress[name]) for name in self.membership.names)
+        voters = {name for name, item in members if item.promised_epoch <= self.epoch and item.is_voter}
+        return not all(self._has_majority(group, voters) for group in self.membership.groups)
+
+    def list_unconfirmed(self) -> set[str]:
+        """Return the voters that have restarted, and so may have forgotten the promise of a later epoch."""
+        return {
             name
-            for name in self.membership.names
-            if self._progress[name].promised_epoch <= self.epoch and not self._progress[name].admission
-        )
+            for name, progress in self._progress.items()
+            if progress.admission and progress.is_voter and not progress.is_recovered
+        }
+
+    def accept_losses(self, accepted_epoch: int) -> None:
+        """Pass `LossIndex.accepted_epoch`. Copies from before it are replaced despite a conflict."""
+        if accepted_epoch != self._accepted_epoch:
+            self._accepted_epoch = accepted_epoch
+            self.conflicts.clear()
+
+    def check_standby(self, position: LogPosition, last_sequence: int) -> bool:
+        """Return whether a standby's copy, all of which is committed, may be continued or replaced."""
+        is_comparable = position.last_index >= self._tail[0].index and position.last_epoch <= self.epoch
+        if (
+            not is_comparable
+            or position.last_epoch < self._accepted_epoch
+            or self._contains_position(position)
+        ):
+            return True
+        self.conflicts["a standby"] = last_sequence
+        return False
 
     def start_poll(self) -> int:
         """The next batch confirms the returned poll at no cost."""
@@ -92,7 +135,7 @@ class Replication:
         return {
             name
             for name, progress in self._progress.items()
-            if progress.confirmed_poll >= poll and not progress.admission
+            if progress.confirmed_poll >= poll and progress.is_voter
         }
 
     def is_caught_up(self, witness: str) -> bool:
@@ -114,6 +157,7 @@ class Replication:
         self._progress[witness].first_index = reply.position.first_index
 
     def append_batch(self, payload: bytes, last_sequence: int, *, is_snapshot: bool = False) -> Batch:
+        """Raises SequenceGapError, and then appends nothing."""
         batch = Batch(
             index=self.last_index + 1,
             epoch=self.epoch,
@@ -123,6 +167,7 @@ class Replication:
             is_snapshot=is_snapshot,
             payload=payload,
         )
+        batch.check_sequence(self.last_sequence)
         self._tail.append(batch)
         self._hashes.append(batch.compute_hash())
         return batch
@@ -136,10 +181,12 @@ class Replication:
             return promise
         if self._can_admit(progress):
             return Admit(self.epoch)
+        if witness in self.conflicts:
+            return None
         if progress.needs_snapshot or progress.next_index < self._tail[0].index:
-            return Append(self.epoch, self._slice_tail(self._snapshot_index), True, self._poll)
+            return self._create_append(self._snapshot_index, starts_at_snapshot=True)
         if progress.next_index <= self.last_index:
-            return Append(self.epoch, self._slice_tail(progress.next_index), False, self._poll)
+            return self._create_append(progress.next_index)
         is_awaited = (
             progress.acknowledged_index > self.committed_index
             or self.confirmed_poll < self.required_poll
@@ -158,7 +205,7 @@ class Replication:
             or not max(self.committed_index, self._first_own_index) < batch.index < self.last_index
         ):
             return None
-        return Append(self.epoch, self._slice_tail(batch.index + 1), False, self._poll)
+        return self._create_append(batch.index + 1)
 
     def handle_reply(self, witness: str, request: WitnessRequest, reply: WitnessReply) -> None:
         progress = self._progress[witness]
@@ -169,7 +216,15 @@ class Replication:
             return
         if progress.next_index is None:
             self._return_poll = self.start_poll()
-        if reply.is_voter:
+        if (
+            isinstance(request, Append)
+            and reply.conflict_sequence
+            and request.accepted_epoch == self._accepted_epoch
+        ):
+            self.conflicts[witness] = reply.conflict_sequence
+        progress.is_voter = reply.is_voter
+        # Every quorum covers one old disk, so a witness that is alone in its domain needs no confirmation.
+        if reply.is_voter and (reply.is_confirmed or not self._shares_domain(witness)):
             progress.admission = None
         elif not progress.admission:
             self._return_poll = self.start_poll()
@@ -194,6 +249,7 @@ class Replication:
 
     def handle_failure(self, witness: str) -> None:
         """The witness disconnected, and may return with an old or empty disk."""
+        self.conflicts.pop(witness, None)
         self._progress[witness] = _Progress(
             required_index=self.committed_index, promised_epoch=self._progress[witness].promised_epoch
         )
@@ -221,13 +277,29 @@ class Replication:
         }
         voters = self.list_confirming_voters(self._return_poll)
         return all(
-            len(voters.intersection(group)) >= count_majority(len(group)) or confirmed.issuperset(group)
+            self._has_majority(group, voters) or confirmed.issuperset(group)
             for group in self.membership.groups
+        )
+
+    def _has_majority(self, group: Collection[str], voters: Set[str]) -> bool:
+        quorum = count_majority(len(group))
+        return has_current_quorum(group, voters, self.list_unconfirmed(), self._get_domain, quorum)
+
+    def _shares_domain(self, witness: str) -> bool:
+        groups = self.membership.groups
+        return any(
+            witness in names for group in groups for names in list_shared_domains(group, self._get_domain)
         )
 
     def _contains_position(self, position: LogPosition) -> bool:
         offset = position.last_index - self._tail[0].index
         return 0 <= offset < len(self._tail) and self._hashes[offset] == position.last_hash
+
+    def _create_append(self, index: int, *, starts_at_snapshot: bool = False) -> Append:
+        batches = self._slice_tail(index)
+        return Append(
+            self.epoch, batches, starts_at_snapshot, self._poll, self.committed_index, self._accepted_epoch
+        )
 
     def _slice_tail(self, index: int) -> list[Batch]:
         start = stop = index - self._tail[0].index
@@ -242,15 +314,17 @@ class Replication:
 
         def get_vote(witness: str) -> int:
             progress = self._progress[witness]
-            return (
-                0
-                if progress.admission or progress.confirmed_poll < self._return_poll
-                else get_value(progress)
-            )
+            is_counted = progress.is_voter and progress.confirmed_poll >= self._return_poll
+            return get_value(progress) if is_counted else 0
 
-        return min(
-            sorted(map(get_vote, group))[-count_majority(len(group))] for group in self.membership.groups
-        )
+        def compute_group_value(group: Collection[str]) -> int:
+            votes = {name: get_vote(name) for name in group}
+            for value in sorted(votes.values(), reverse=True)[count_majority(len(group)) - 1 :]:
+                if self._has_majority(group, {name for name, vote in votes.items() if vote >= value}):
+                    return value
+            return 0
+
+        return min(map(compute_group_value, self.membership.groups))
 
     def _advance_commit(self) -> None:
         index = self._compute_majority_value(lambda progress: progress.acknowledged_index)

@@ -168,6 +168,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.round.round if self.round else 0
 
     @property
+    def next_round_number(self) -> int:
+        """Clinics ignore a round whose number they have seen, also in records that were lost."""
+        return max(self.round_number, self.losses.seen_round) + 1
+
+    @property
     def membership(self) -> Membership:
         names = (*self.genesis.witnesses, *self.added_witnesses)
         return Membership(names + self.joining_witnesses, names if self.joining_witnesses else ())
@@ -448,7 +453,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(is_later, "an invitation cutoff does not rise", record)
                 known_ms.update(record.cutoffs_ms)
             case records.RoundOpened():
-                is_next = not self.is_round_open and record.round == self.round_number + 1
+                is_next = not self.is_round_open and record.round == self.next_round_number
                 _check_rule(is_next, "the round is out of order", record)
                 _check_rule(not self.is_paused, "training is paused", record)
                 is_same_run = self.round is not None and self.round.run == record.run
@@ -470,7 +475,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.RecordsLost():
                 self._record_loss(record)
             case records.LossAccepted():
-                self.losses.unaccepted = None
+                self.losses.unaccepted, self.losses.accepted_epoch = None, record.epoch
             case records.ModelReplaced():
                 is_same = record.model.initial_digests.keys() == self.genesis.initial_digests.keys()
                 _check_rule(is_same and not self.is_round_open, "other experts, or an open round", record)
@@ -531,6 +536,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
             self.last_numbers[expert] = max(number, self.last_numbers[expert])
             self.pruned_sequences[expert] = self.sequence
         losses.seen_sequence, losses.unaccepted = max(record.seen_sequence, losses.seen_sequence), record
+        losses.seen_round = max(record.seen_round, losses.seen_round)
         used = max(self.sequence + losses.promotion_offset, losses.seen_sequence, *self.last_numbers.values())
         losses.promotion_offset = self.promotions.renumber_promotions(used + 1) - self.sequence
 

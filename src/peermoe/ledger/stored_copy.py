@@ -20,6 +20,11 @@ def read_stored_state(state_directory: Path) -> LedgerState | None:
     try:
         with closing(sqlite3.connect(uri, uri=True)) as database:
             database.execute("BEGIN")
+            # A coordinator of an earlier release may still run, so the file cannot be migrated.
+            if database.execute("PRAGMA user_version").fetchone() == (4,):
+                database.execute(
+                    "CREATE TEMP VIEW log_state AS SELECT *, 0 AS committed_index FROM main.log_state"
+                )
             log = BatchLog(database)
             tail = log.read_batches(log.get_position().snapshot_index, sys.maxsize)
     except DATABASE_ERRORS:

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from peermoe.ledger.batch import Batch, is_chained
-from peermoe.ledger.log import LOG_SCHEMA, BatchLog, LogPosition
+from peermoe.ledger.batch import PAYLOAD_ERRORS, Batch, SequenceGapError, is_chained
+from peermoe.ledger.log import LOG_SCHEMA, BatchLog, CommittedConflictError, LogPosition
 from peermoe.ledger.segment import Segment
 from peermoe.storage.database import open_database
 from peermoe.storage.files import replace_file
@@ -35,6 +35,9 @@ class Append(_Request, frozen=True):
     batches: list[Batch]
     starts_at_snapshot: bool
     poll: int = 0
+    committed_index: int = 0
+    # The operator has given up the committed batches of any log that ends before this epoch.
+    accepted_epoch: int = 0
 
 
 class ReadBatches(_Request, frozen=True):
@@ -48,7 +51,7 @@ class PrependHistory(_Request, frozen=True):
 
 
 class Admit(_Request, frozen=True):
-    """The coordinator of `epoch` has caught the witness up, so it votes from now on."""
+    """The coordinator of `epoch` has caught the witness up, so it votes and its disk is current."""
 
     epoch: int
 
@@ -81,6 +84,10 @@ class WitnessReply(msgspec.Struct, frozen=True, array_like=True):
     # False from a disk loss until the witness has caught up: it may have forgotten promises and batches.
     is_voter: bool
     batches: list[Batch] = []
+    # False from the process's start until `Admit`, because only a restart can hide an old disk.
+    is_confirmed: bool = False
+    # If an `Append` would have replaced committed batches, the last sequence among them.
+    conflict_sequence: int = 0
 
 
 def create_founding_witness(state_directory: Path) -> None:
@@ -104,6 +111,7 @@ def mark_key_change(state_directory: Path) -> None:
 class Witness:
     def __init__(self, database: sqlite3.Connection) -> None:
         self.log = BatchLog(database)
+        self._is_confirmed = False
 
     def handle_request(self, request: WitnessRequest) -> WitnessReply:
         return self.log.run_transaction(lambda: self._execute_request(request))
@@ -115,8 +123,8 @@ class Witness:
         return self.log.run_transaction(lambda: self.log.scrub_segment(after_index))
 
     def _execute_request(self, request: WitnessRequest) -> WitnessReply:
-        _, epoch, nonce, is_voter, _ = self.log.read_state()
-        is_accepted, batches = True, []
+        _, epoch, nonce, is_voter, _, committed_index = self.log.read_state()
+        is_accepted, batches, conflict_sequence = True, [], 0
         match request:
             case Promise():
                 is_accepted = request.epoch > epoch or (request.epoch, request.nonce) == (epoch, nonce)
@@ -125,22 +133,38 @@ class Witness:
             case Append():
                 if request.epoch > epoch:
                     epoch = self._store_promise(request.epoch, "")
-                is_accepted = (
-                    request.epoch == epoch
-                    and bool(request.batches)
-                    and is_chained(request.batches)
-                    and self.log.extend_chain(request.batches, starts_at_snapshot=request.starts_at_snapshot)
-                )
+                try:
+                    is_accepted = request.epoch == epoch and self._append_batches(request)
+                except CommittedConflictError:
+                    (batch,) = self.log.read_batches(max(committed_index, self.log.get_first_index()), 0)
+                    is_accepted, conflict_sequence = False, batch.last_sequence
             case Admit():
                 if is_accepted := request.epoch == epoch:
                     self.log.update_state(is_voter=(is_voter := 1))
+                    self._is_confirmed = epoch > 0
             case ReadBatches():
                 batches = self.log.read_batches(
                     request.index, request.max_bytes, is_backward=request.is_backward
                 )
             case PrependHistory():
                 is_accepted = bool(self.log.prepend_history(request.batches))
-        return WitnessReply(is_accepted, epoch, self.log.get_position(), bool(is_voter), batches)
+        position = self.log.get_position()
+        return WitnessReply(
+            is_accepted, epoch, position, bool(is_voter), batches, self._is_confirmed, conflict_sequence
+        )
+
+    def _append_batches(self, request: Append) -> bool:
+        if not (request.batches and is_chained(request.batches)):
+            return False
+        try:
+            return self.log.extend_chain(
+                request.batches,
+                starts_at_snapshot=request.starts_at_snapshot,
+                committed_index=request.committed_index,
+                replaces_committed=request.accepted_epoch > self.log.get_position().last_epoch,
+            )
+        except (SequenceGapError, *PAYLOAD_ERRORS):
+            return False
 
     def _store_promise(self, epoch: int, nonce: str) -> int:
         self.log.update_state(promised_epoch=epoch, promise_nonce=nonce)

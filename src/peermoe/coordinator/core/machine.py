@@ -30,6 +30,7 @@ from peermoe.ledger.records import (
     ClinicExcluded,
     ClinicJoined,
     NodeRevoked,
+    RecordsLost,
     TrainersChanged,
     VersionCommitted,
 )
@@ -203,6 +204,8 @@ class CoordinatorMachine:
                         self._apply_revocation(record)
                     else:
                         context.outbox.append_record(record)
+                    if isinstance(record, RecordsLost):
+                        promotions.send_approvals(context)
             case events.PauseRequested(is_paused):
                 releases.set_training_paused(context, is_paused)
             case events.DomainRequested(clinics, domain):
@@ -315,8 +318,8 @@ class CoordinatorMachine:
             heads = state.list_head_numbers(name).items()
             numbers = {expert: max(head, state.losses.get_min_number(expert) - 1) for expert, head in heads}
         versions = hello.versions | hello.evidence.versions if hello.legacy_versions is None else {}
-        evidence = Evidence(hello.evidence.sequence, versions)
-        if record := find_loss(state.sequence, numbers, state.losses, {name: evidence}):
+        evidence = Evidence(hello.evidence.sequence, versions, hello.evidence.round)
+        if record := find_loss(state.sequence, state.round_number, numbers, state.losses, {name: evidence}):
             self._context.outbox.append_record(record)
             promotions.send_approvals(self._context)
 

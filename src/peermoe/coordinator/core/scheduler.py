@@ -121,7 +121,7 @@ class Scheduler:
         """Open round `number` as soon as its predecessor has closed. A repeat has no effect."""
         if number <= self._state.round_number:
             return
-        if number > (next_number := self._state.round_number + 1):
+        if number > (next_number := self._state.next_round_number):
             raise RefusalError("bad_request", f"round is {number}, but the next round is {next_number}")
         if self._state.is_paused:
             raise RefusalError("training_stopped", "training is paused; run `peermoe resume` first")
@@ -290,7 +290,7 @@ class Scheduler:
         members, previous_at, self._assigned_at = self._fleet.members, self._assigned_at, self._fleet.now
         new_names = {name for name, member in members.items() if member.connected_at >= previous_at}
         if not (self._is_last_round() or self._state.is_paused):
-            send_advance_assignments(self._context, self._state.round_number + 1, new_names)
+            send_advance_assignments(self._context, self._state.next_round_number, new_names)
 
     def _awaits_reconnections(self) -> bool:
         return self._reconnections.is_open(len(self._state.joined_sequences))
@@ -408,7 +408,7 @@ class Scheduler:
                 self._assign_next_round()
             self._context.outbox.append_record(
                 RoundOpened(
-                    round=self._state.round_number + 1,
+                    round=self._state.next_round_number,
                     opened_at=self.get_wall_time(),
                     run=self._config.run,
                     training=self.has_training_left() and self._fleet.now >= self._delayed_until,
