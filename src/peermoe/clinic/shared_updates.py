@@ -77,7 +77,8 @@ class SharedUpdates:
             list(summary.norms.values()),
             list(exponents),
             dict(summary.scalars),
-            (envelopes[0], envelopes[1], envelopes[2]),
+            # With two unmaskers, the third is not read.
+            (envelopes[0], envelopes[1], envelopes[-1]),
         )
         self._context.link.send_message(offer)
 

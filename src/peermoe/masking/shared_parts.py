@@ -65,9 +65,9 @@ def mask_values(
     get_random_bytes: Callable[[int], bytes],
 ) -> tuple[Residues, list[bytes]]:
     """Return the masked values, and each unmasker's envelope. Raises ValueError for unusable keys."""
-    if not len(unmasking_keys) == len(set(unmasking_keys)) == UNMASKER_COUNT:
+    if not 2 <= len(unmasking_keys) == len(set(unmasking_keys)) <= UNMASKER_COUNT:
         raise ValueError(
-            f"expected {UNMASKER_COUNT} distinct unmasking keys, found {len(set(unmasking_keys))}"
+            f"expected 2 or {UNMASKER_COUNT} distinct unmasking keys, found {len(set(unmasking_keys))}"
         )
     seeds = [get_random_bytes(SEED_BYTES) for _ in range(SHARE_COUNT)]
     dither_seeds = derive_dither_seeds(values, round_number)

@@ -1,10 +1,9 @@
-"""Chooses the clinics that send a shared update in a round, and the three that unmask their sum."""
+"""Chooses the clinics that send a shared update in a round, and those that unmask their sum."""
 
 import random
 from collections.abc import Mapping, Sequence
 
 from peermoe.coordinator.core.fleet import Member
-from peermoe.data.links import spread_domains
 from peermoe.masking.shared_parts import UNMASKER_COUNT
 from peermoe.model.aggregation import MIN_TERM_COUNT
 
@@ -28,7 +27,9 @@ def choose_sample(
     pool = [member for member in candidates if member.uplink_mbps >= min_uplink_mbps]
     unmaskers = generator.sample(pool, UNMASKER_COUNT)
     if domains:
-        # The fastest clinic of a further domain replaces a second one of the same.
-        ranked = dict.fromkeys([*unmaskers, *candidates])
-        unmaskers = spread_domains(ranked, lambda member: domains.get(member.name))[:UNMASKER_COUNT]
+        # A domain gets a second unmasker, and so all seeds, only if it contains every author.
+        by_domain: dict[str | tuple[str], Member] = {}
+        for member in (*unmaskers, *candidates):
+            by_domain.setdefault(domains.get(member.name) or (member.name,), member)
+        unmaskers = list(by_domain.values())[:UNMASKER_COUNT] if len(by_domain) >= 2 else unmaskers
     return sample, {member.name: member.unmasking_key for member in unmaskers}
