@@ -6,7 +6,7 @@ import pytest
 
 from peermoe.config import NoteFormat
 from peermoe.data.exports import DEBOUNCE_SECONDS, ExportDirectory, check_export_file, check_exports
-from peermoe.data.replacements import sort_exports
+from peermoe.data.file_order import FileOrder
 
 LABELS = "12345"
 
@@ -80,7 +80,7 @@ def test_names_order_a_series_whatever_its_times(tmp_path, names):
     paths = [tmp_path / name for name in names]
     times = {path: -index for index, path in enumerate(paths)}
     corrections = tmp_path / "corrections.csv"
-    assert sort_exports(times | {corrections: 1}) == [*paths, corrections]
+    assert FileOrder(times | {corrections: 1}).paths == [*paths, corrections]
 
 
 @pytest.mark.parametrize(("id_column", "expected_count"), [(None, 6), ("visit_id", 3)])

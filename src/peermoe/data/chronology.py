@@ -174,18 +174,22 @@ class DateColumns:
         return first
 
 
+def find_latest_day(timestamps: Timestamps) -> float:
+    """Return 0 unless all field orders give one day."""
+    days = {float(item.max(initial=0)) for item in timestamps.values()}
+    return days.pop() if len(days) == 1 else 0
+
+
 def _count_steps(days: NDArray[np.float64]) -> tuple[int, int]:
     """Return how often the date rises and how often it falls from one row to the next."""
     steps = np.diff(days)
     return int((steps > 0).sum()), int((steps < 0).sum())
 
 
-def sort_rows(days: NDArray[np.float64], has_corrections: bool) -> NDArray[np.intp]:
+def sort_rows(days: NDArray[np.float64]) -> NDArray[np.intp]:
     """Return one file's row indices, oldest first. In a newest-first file, equal dates are reversed too."""
     increase_count, decrease_count = _count_steps(days)
-    # A correction that is appended to a newest-first file must still follow its visit's earlier row.
-    is_newest_first = decrease_count > increase_count and not (has_corrections and increase_count)
-    indices = np.arange(len(days))[:: -1 if is_newest_first else 1]
+    indices = np.arange(len(days))[:: -1 if decrease_count > increase_count else 1]
     return indices[np.argsort(days[indices], kind="stable")]
 
 

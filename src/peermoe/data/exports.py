@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from peermoe.config import NoteFormat
+from peermoe.data.chronology import find_latest_day
 from peermoe.data.fhir.encounters import EncounterTable
 from peermoe.data.fhir.reader import FHIR_SUFFIX, ResourceFile, ResourceReader
+from peermoe.data.file_order import FileOrder
 from peermoe.data.notes import NoteReader, Notes
-from peermoe.data.replacements import sort_exports
 from peermoe.data.selection import NoteSelection
 from peermoe.data.sql import SqlSource, fetch_result
 from peermoe.data.table import MissingHeaderError
@@ -193,27 +194,35 @@ class _ExportReader:
     ) -> ExportSnapshot:
         """`exports` has each file's notes, and when they were written in nanoseconds."""
         notices, is_id_declared = list(unread_entries), bool(self._note_format.id_column)
-        paths = sort_exports({path: written_at for path, (_, written_at) in exports.items()})
+        order = FileOrder(
+            {path: written_at for path, (_, written_at) in exports.items()},
+            {path: find_latest_day(notes.timestamps) for path, (notes, _) in exports.items()},
+        )
+        paths = list(order.paths)
         files = {path: exports[path][0] for path in paths}
+        for path in files.keys() & self.sql.readers.keys():
+            files[path] = replace(files[path], has_row_order=self.sql.has_row_order)
+        visit_ids = [file.visit_ids for file in files.values()]
         for table in self._tables:
             parts = {
                 path: file
                 for path, file in files.items()
                 if isinstance(file, ResourceFile) and _is_test_file(path) == _is_test_file(table.path)
             }
-            table.update_notes(parts, on_progress)
+            table.update_notes(parts, order, on_progress)
             if parts:
                 # The table is as new as its newest file.
                 paths[paths.index(list(parts)[-1])] = table.path
-                paths, files[table.path] = [path for path in paths if path not in parts], table.notes
+                order.add_alias(table.path, list(parts)[-1])
+                paths, files[table.path] = [p for p in paths if p not in parts], table.match_visits(visit_ids)
                 errors, notices = errors + table.errors, notices + table.notices
         errors = errors + [problem for path in sorted(paths) for problem in files[path].problems]
         test_files = {path: files[path] for path in paths if _is_test_file(path)}
         train_files = {path: files[path] for path in paths if path not in test_files}
-        train = NoteSelection(train_files, is_id_declared, errors, notices)
+        train = NoteSelection(train_files, is_id_declared, errors, notices, order)
         if not test_files:
             return ExportSnapshot(train.concatenate_notes(), None, errors, notices)
-        test = NoteSelection(test_files, is_id_declared, [], notices)
+        test = NoteSelection(test_files, is_id_declared, [], notices, order)
         train.remove_test_notes(test)
         return ExportSnapshot(train.concatenate_notes(), test.concatenate_notes(), errors, notices)
 

@@ -17,6 +17,7 @@ from typing import BinaryIO
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from peermoe.columns import Cell, Note, Record, create_record, is_missing
 from peermoe.columns.cells import DESTROYED_TEXT, MISSING_VALUES
@@ -86,6 +87,10 @@ class Notes:
     # The column that identifies a visit, if the file has one, and the hash of each note's cell in it.
     id_column: str = field(default="", compare=False)
     visit_ids: Keys = field(default_factory=lambda: np.zeros(0, np.int64), compare=False)
+    # Each note's revision number or time of change, if the file has such a column.
+    revisions: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0), compare=False)
+    # False for the result of a query that does not ask for ascending rows.
+    has_row_order: bool = field(default=True, compare=False)
 
     def __repr__(self) -> str:
         return f"Notes({len(self.texts)} notes, skipped_row_count={self.skipped_row_count})"
@@ -257,6 +262,7 @@ class _NoteParser:
             self._date_columns.has_visit_dates,
             self._identifiers.id_column,
             visit_ids,
+            self._identifiers.build_revisions(),
         )
 
     def _report_unusable_columns(self) -> list[str]:

@@ -1,15 +1,17 @@
 """Finds the rows that a newer row of the same visit replaces. See journal/visit-identifiers.md."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Mapping
+from itertools import combinations
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.columns import get_text
 from peermoe.data.chronology import MAX_VISIT_DAYS
-from peermoe.data.dates import FIELD_ORDERS, parse_timestamp, search_date
 from peermoe.data.duplicates import Mask
 from peermoe.data.notes import Notes
 from peermoe.data.table import normalise_name
@@ -27,29 +29,6 @@ class ReusedIdentifierError(InputError):
     """A column that was found by its name gives one value to unrelated notes."""
 
 
-def _sort_series(paths: Sequence[Path]) -> list[Path]:
-    """Sort names that differ only in a date or in numbers."""
-    days = {path: parse_timestamp(search_date(path.stem)) for path in paths}
-    order = next((order for order in FIELD_ORDERS if all(order in item for item in days.values())), "")
-    return sorted(
-        paths, key=lambda path: (days[path].get(order, 0), list(map(int, re.findall(r"\d+", path.stem))))
-    )
-
-
-def sort_exports(modified_times: Mapping[Path, int]) -> list[Path]:
-    """Return the oldest first. Within a series the names decide, because copying changes the times."""
-    paths = sorted(modified_times, key=lambda path: (modified_times[path], path.name))
-    series_indices: dict[str, list[int]] = {}
-    for index, path in enumerate(paths):
-        stem = path.stem.lower()
-        name = re.sub(r"\d+", "0", stem.replace(date, "0") if (date := search_date(stem)) else stem)
-        series_indices.setdefault(name, []).append(index)
-    for indices in series_indices.values():
-        for index, path in zip(indices, _sort_series([paths[i] for i in indices]), strict=True):
-            paths[index] = path
-    return paths
-
-
 def _are_unrelated(first: str, second: str) -> bool:
     first_words, second_words = (set(re.findall(r"\w+", text.lower())) for text in (first, second))
     return first != second and 2 * len(first_words & second_words) <= min(len(first_words), len(second_words))
@@ -64,14 +43,27 @@ class VisitIndex:
         self._lengths = [len(rows[path]) for path in self._paths]
         self._rows = np.concatenate([np.zeros(0, np.intp), *(rows[path] for path in self._paths)])
         self._file_indices = np.repeat(np.arange(len(self._paths), dtype=np.int32), self._lengths)
-        keys = np.concatenate([np.zeros(0, np.int64), *(self._select_keys(p, rows[p]) for p in self._paths)])
+        identifiers = np.concatenate(
+            [np.zeros(0, np.int64), *(files[p].visit_ids[rows[p]] for p in self._paths)]
+        )
+        keys = identifiers * (2 * self._group_columns(identifiers) + 1)
         _, reversed_indices, inverse = np.unique(keys[::-1], return_index=True, return_inverse=True)
         newest = (len(keys) - 1 - reversed_indices)[inverse[::-1]]
         self._newest = np.where(keys == NO_IDENTIFIER, np.arange(len(keys)), newest)
 
-    def _select_keys(self, path: Path, rows: Indices) -> NDArray[np.int64]:
-        """Equal values in columns of different names are different visits."""
-        return self._files[path].visit_ids[rows] * (hash(normalise_name(self._files[path].id_column)) | 1)
+    def _group_columns(self, identifiers: NDArray[np.int64]) -> NDArray[np.intp]:
+        """Return each row's group. Columns of two names share one if equal values have related notes."""
+        names = [normalise_name(self._files[path].id_column) for path in self._paths]
+        distinct_names, file_columns = np.unique(np.array(names, str), return_inverse=True)
+        columns, groups = file_columns[self._file_indices], np.arange(len(distinct_names))
+        for pair in combinations(range(len(distinct_names)), 2):
+            first, second = (np.flatnonzero((columns == i) & (identifiers != NO_IDENTIFIER)) for i in pair)
+            _, left, right = np.intersect1d(identifiers[first], identifiers[second], return_indices=True)
+            pair_count, unrelated, _ = self._compare_rows(first[left], second[right])
+            if 2 * len(unrelated) < pair_count:
+                groups[groups == groups[pair[1]]] = groups[pair[0]]
+        result: NDArray[np.intp] = groups[columns]
+        return result
 
     def _get_text(self, index: int) -> str:
         return get_text(self._files[self._paths[self._file_indices[index]]].texts[self._rows[index]])
@@ -95,17 +87,36 @@ class VisitIndex:
         is_replaced = self._newest != np.arange(len(self._newest))
         if not is_declared:
             self._check_pairs(np.flatnonzero(is_replaced))
-        return dict(zip(self._paths, np.split(is_replaced, np.cumsum(self._lengths)), strict=False))
+        return self._split_rows(is_replaced)
+
+    def count_corrections(self) -> Counter[tuple[Path, Path]]:
+        """By an older and a newer file, count the rows of the first that the second changes."""
+        keys = np.concatenate(
+            [
+                np.zeros(0, np.int64),
+                *(self._files[p].keys[rows] for p, rows in self._split_rows(self._rows).items()),
+            ]
+        )
+        newer_files = self._file_indices[self._newest]
+        indices = np.flatnonzero((keys != keys[self._newest]) & (self._file_indices != newer_files))
+        return Counter((self._paths[self._file_indices[i]], self._paths[newer_files[i]]) for i in indices)
+
+    def _split_rows(self, values: NDArray[Any]) -> dict[Path, NDArray[Any]]:
+        return dict(zip(self._paths, np.split(values, np.cumsum(self._lengths)), strict=False))
+
+    def _compare_rows(self, first: Indices, second: Indices) -> tuple[int, list[int], bool]:
+        """Return a sample's size, the first row of its unrelated pairs, and whether one has distant dates."""
+        step = len(first) // _MAX_COMPARED_PAIR_COUNT + 1
+        pairs = list(zip(first[::step].tolist(), second[::step].tolist(), strict=True))
+        texts = {pair: tuple(map(self._get_text, pair)) for pair in pairs}
+        distant = {pair for pair in pairs if len(set(texts[pair])) > 1 and self._have_distant_dates(*pair)}
+        unrelated = [pair[0] for pair in pairs if pair in distant or _are_unrelated(*texts[pair])]
+        return len(pairs), unrelated, bool(distant)
 
     def _check_pairs(self, indices: Indices) -> None:
         """Some exports number their visits anew, and the visits of all but one would be lost."""
-        indices = indices[:: len(indices) // _MAX_COMPARED_PAIR_COUNT + 1]
-        texts = {index: (self._get_text(index), self._get_text(self._newest[index])) for index in indices}
-        distant = {
-            i for i in indices if len(set(texts[i])) > 1 and self._have_distant_dates(i, self._newest[i])
-        }
-        unrelated = [index for index in indices if index in distant or _are_unrelated(*texts[index])]
-        if (distant or len(unrelated) >= _MIN_UNRELATED_PAIR_COUNT) and 2 * len(unrelated) > len(indices):
+        pair_count, unrelated, is_distant = self._compare_rows(indices, self._newest[indices])
+        if (is_distant or len(unrelated) >= _MIN_UNRELATED_PAIR_COUNT) and 2 * len(unrelated) > pair_count:
             path = self._paths[self._file_indices[unrelated[0]]]
             raise ReusedIdentifierError(
                 f"{path}: column {self._files[path].id_column!r} has equal values for unrelated notes, so "

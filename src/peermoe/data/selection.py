@@ -10,9 +10,11 @@ from numpy.typing import NDArray
 
 from peermoe.data.chronology import AmbiguousOrderError, resolve_field_order, sort_rows
 from peermoe.data.duplicates import DATE_COLUMN, Keys, VisitKeys, find_duplicates, find_test_notes
+from peermoe.data.file_order import FileOrder, describe_unknown_order
 from peermoe.data.note_store import LazySequence
 from peermoe.data.notes import Notes
 from peermoe.data.replacements import ReusedIdentifierError, VisitIndex
+from peermoe.data.revisions import rank_rows
 
 T = TypeVar("T")
 
@@ -21,7 +23,12 @@ _VISIT_ID_KEY = "visit identifier"
 
 class NoteSelection:
     def __init__(
-        self, files: dict[Path, Notes], is_id_declared: bool, errors: list[str], notices: list[str]
+        self,
+        files: dict[Path, Notes],
+        is_id_declared: bool,
+        errors: list[str],
+        notices: list[str],
+        order: FileOrder | None = None,
     ) -> None:
         """`files` are oldest first."""
         try:
@@ -33,22 +40,41 @@ class NoteSelection:
         # The selected rows of each file, oldest first.
         self._rows: dict[Path, NDArray[np.intp]] = {}
         for path, notes in files.items():
-            has_corrections = len(np.unique(notes.visit_ids)) < len(notes.visit_ids)
-            self._rows[path] = (
-                sort_rows(days[path], has_corrections) if path in days else np.arange(len(notes.texts))
-            )
+            self._rows[path] = sort_rows(days[path]) if path in days else np.arange(len(notes.texts))
             if days and path not in days and notes.texts:
                 notices.append(f"{path} has no visit dates, so its notes count as older than the dated ones")
+        self._identified_paths: list[Path] = []
         try:
-            masks = VisitIndex(files, self._rows).find_replaced_rows(is_id_declared)
+            errors += self._remove_replaced_rows(order)
         except ReusedIdentifierError as error:
-            masks = {}
             notices.append(str(error))
-        self._identified_paths = list(masks)
-        self._remove_notes(masks, "are replaced by a newer row of the same visit")
         if len(files) > 1:
             duplicates = find_duplicates(self._select_keys(), self._select_visit_keys())
             self._remove_notes(duplicates, "repeat another file, and are counted once")
+
+    def _remove_replaced_rows(self, order: FileOrder | None) -> list[str]:
+        """Return a message for each order that is not known. Raises ReusedIdentifierError."""
+        ranked_rows, messages = dict(self._rows), []
+        for path, notes in self._files.items():
+            if len(np.unique(notes.visit_ids)) < len(notes.visit_ids):
+                ranked_rows[path], count = rank_rows(notes, self._days.get(path))
+                if count:
+                    messages.append(
+                        f"{path}: cannot tell which row is the newest for {count} visits, because the rows "
+                        "are not oldest first; sort them so, or add a column `revision` or `updated_at`"
+                    )
+        index = VisitIndex(self._files, ranked_rows)
+        masks = index.find_replaced_rows(self._is_id_declared)
+        self._identified_paths = list(masks)
+        self._remove_notes(
+            {path: np.isin(self._rows[path], ranked_rows[path][mask]) for path, mask in masks.items()},
+            "are replaced by a newer row of the same visit",
+        )
+        return messages + [
+            describe_unknown_order(*paths, f"{count} visits")
+            for paths, count in index.count_corrections().items()
+            if order and not order.is_known(*paths)
+        ]
 
     def _select_keys(self) -> dict[Path, Keys]:
         return {path: self._files[path].keys[rows] for path, rows in self._rows.items()}

@@ -186,6 +186,10 @@ class SqlSource:
         self.readers = {path: NoteReader(path, labels, note_format) for path in (self.path, self.state_path)}
         # Of the last query.
         self.error = ""
+        order = re.findall(r"(?is)\border\s+by\b(?!.*\border\s+by\b)(.*)", note_format.sql_query or "")
+        self.has_row_order = not note_format.sql_query or bool(
+            order and not re.search(r"(?i)\bdesc\b", order[0])
+        )
         self._note_format = note_format
         self._due_at: float | None = None
 

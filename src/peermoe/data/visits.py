@@ -1,13 +1,16 @@
 """Collects each note's visit identifier, and the other identifiers that tell equal notes apart."""
 
+import math
 import re
 from array import array
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.columns import is_missing
 from peermoe.columns.cells import is_unrecorded
+from peermoe.data.dates import parse_timestamp
 from peermoe.data.duplicates import Keys
 from peermoe.data.table import normalise_name
 
@@ -23,6 +26,10 @@ _VISIT_ID_PATTERNS = [
     ),
     r"(?:patenc|encounter)?csn(?:id)?",
 ]
+_REVISION_NAME_PATTERN = re.compile(
+    r"(?:row|record)?(?:revision|version)(?:id|no|nr|num|number)?"
+    r"|(?:date)?(?:last)?(?:updated?|modified|changed|amended|corrected|revised)(?:at|on|date|time|datetime)?"
+)
 # A spreadsheet keeps 15 digits.
 _ROUNDED_PATTERN = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+|\d{15}000+")
 # The hash of a cell that identifies nothing.
@@ -37,11 +44,21 @@ def is_visit_identifier(column: str) -> bool:
     )
 
 
-def _normalise_identifier(cell: str) -> str:
+def hash_identifier(cell: str) -> int:
     """A spreadsheet drops leading zeros, and rounds a long number to one such as `1.23E+15`."""
     cell = cell.strip()
     is_placeholder = not cell[-1:].isdigit() and (is_missing(cell) or is_unrecorded(cell))
-    return "" if is_placeholder or _ROUNDED_PATTERN.fullmatch(cell) else cell.removesuffix(".0").lstrip("0")
+    return hash(
+        "" if is_placeholder or _ROUNDED_PATTERN.fullmatch(cell) else cell.removesuffix(".0").lstrip("0")
+    )
+
+
+def _parse_revision(cell: str) -> float:
+    """Return NaN for an empty cell, and raise ValueError for any other without one number or time."""
+    if is_missing(cell := cell.strip()):
+        return math.nan
+    (value,) = set(parse_timestamp(cell).values()) if not cell.isdecimal() else {float(cell)}
+    return value
 
 
 class IdentifierColumns:
@@ -59,12 +76,23 @@ class IdentifierColumns:
             if _IDENTIFIER_NAME_PATTERN.fullmatch(name) and first_cells[index].strip() not in ("0", "1")
         }
         self._hashes = {index: array("q") for index in {*self._names, self._visit_index} - {-1}}
+        indices = (index for index, name in enumerate(names) if _REVISION_NAME_PATTERN.fullmatch(name))
+        self._revisions = {index: array("d") for index in indices if self.id_column}
 
     def add_row(self, cells: Sequence[str]) -> None:
         for index, hashes in self._hashes.items():
-            hashes.append(hash(_normalise_identifier(cells[index])))
+            hashes.append(hash_identifier(cells[index]))
             if "E+" in cells[index]:
                 self._names.pop(index, None)
+        for index, revisions in list(self._revisions.items()):
+            try:
+                revisions.append(_parse_revision(cells[index]))
+            except ValueError:
+                del self._revisions[index]
+
+    def build_revisions(self) -> NDArray[np.float64]:
+        """Return each row's revision number or time of change, if a column has those."""
+        return np.array(next(iter(self._revisions.values()), ()), np.float64)
 
     def build_keys(self) -> tuple[Keys, dict[str, Keys]]:
         """Return the hashes of the visit's identifier, and by name those of all usable identifiers."""

@@ -10,15 +10,20 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
+import numpy as np
+
 from peermoe.columns.record import UNREADABLE_VALUE
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import get_declarations
+from peermoe.data.duplicates import Keys
 from peermoe.data.fhir import values, visit
-from peermoe.data.fhir.index import MISSING_DOCUMENT, ResourceIndex
+from peermoe.data.fhir.index import MISSING_DOCUMENT, ResourceIndex, has_known_order
 from peermoe.data.fhir.mapping import map_columns
 from peermoe.data.fhir.reader import ResourceFile
 from peermoe.data.fhir.resources import Resource
+from peermoe.data.file_order import FileOrder, describe_unknown_order
 from peermoe.data.notes import Notes, create_label_parser, parse_notes
+from peermoe.data.visits import NO_IDENTIFIER, hash_identifier
 from peermoe.errors import InputError
 from peermoe.progress import ProgressCallback
 from peermoe.text import normalise_text
@@ -47,15 +52,19 @@ class EncounterTable:
         self.path, self._labels, self._note_format = path, labels, note_format
         self._files: Mapping[Path, ResourceFile] = {}
         self.notes = Notes([], [])
+        self._aliases = _hash_aliases([])
         self.errors: list[str] = []
         self.notices: list[str] = []
 
-    def update_notes(self, files: Mapping[Path, ResourceFile], on_progress: ProgressCallback) -> None:
+    def update_notes(
+        self, files: Mapping[Path, ResourceFile], order: FileOrder, on_progress: ProgressCallback
+    ) -> None:
         """`files` are oldest first."""
         report_progress = partial(on_progress, "joining FHIR resources", 0, 1)
         if [(path, id(file)) for path, file in files.items()] == [(p, id(f)) for p, f in self._files.items()]:
             return
         self.errors = [problem for file in files.values() for problem in file.problems]
+        self.errors += _describe_unordered_files(files, order)
         locations: dict[str, tuple[Path, int]] = {}
         for path, file in files.items():
             locations |= {resource.key: (path, resource.line_number) for resource in file.resources}
@@ -76,6 +85,7 @@ class EncounterTable:
         try:
             self.notes = parse_notes(self.path, content, self._labels, self._note_format, on_progress)
             problems, self.notes = self.notes.problems, replace(self.notes, problems=[])
+            self._aliases = _hash_aliases(encounters)
         except InputError as error:
             problems = [str(error)]
         # The table's row numbers mean nothing to a user.
@@ -90,6 +100,15 @@ class EncounterTable:
                 f"not used, because {description} ({len(keys)} in all)"
             )
         self._files = files
+
+    def match_visits(self, other_ids: Sequence[Keys]) -> Notes:
+        """Return `notes`. A visit that other files name by an `Encounter.identifier` gets that identifier."""
+        known = np.concatenate([np.zeros(0, np.int64), *other_ids])
+        is_matched = np.isin(self._aliases[:, 1], known) & ~np.isin(self._aliases[:, 0], known)
+        if not (aliases := dict(self._aliases[is_matched].tolist())):
+            return self.notes
+        visit_ids = [aliases.get(key, key) for key in self.notes.visit_ids.tolist()]
+        return replace(self.notes, visit_ids=np.array(visit_ids, np.int64))
 
     def _format_table(
         self, index: ResourceIndex, encounters: Sequence[Resource], report_progress: Callable[[], None]
@@ -120,6 +139,38 @@ class EncounterTable:
                 unused.setdefault((value.column, value.reason), []).append(value.key)
             report_progress()
         return content.getvalue(), unused
+
+
+def _hash_aliases(encounters: Sequence[Resource]) -> Keys:
+    """Return the hashes of an encounter's id and of an identifier that no other encounter has, by row."""
+    pairs = {
+        (hash_identifier(item.key.partition("/")[2]), hash_identifier(alias.rpartition("|")[2]))
+        for item in encounters
+        for alias in item.aliases
+    }
+    counts = Counter(alias for _, alias in pairs)
+    return np.array([p for p in pairs if counts[p[1]] == 1 and NO_IDENTIFIER not in p], np.int64).reshape(
+        -1, 2
+    )
+
+
+def _describe_unordered_files(files: Mapping[Path, ResourceFile], order: FileOrder) -> list[str]:
+    versions, counts = dict[str, tuple[Path, Resource]](), Counter[tuple[Path, Path]]()
+    for path, file in files.items():
+        for resource in file.resources:
+            older_path, older = versions.get(resource.key, (path, resource))
+            if (
+                older_path != path
+                and older.values != resource.values
+                and not has_known_order(older, resource)
+            ):
+                counts[older_path, path] += 1
+            versions[resource.key] = path, resource
+    return [
+        describe_unknown_order(*paths, f"{count} resources")
+        for paths, count in counts.items()
+        if not order.is_known(*paths)
+    ]
 
 
 def _is_current_encounter(index: ResourceIndex, key: str, resource: Resource) -> bool:

@@ -43,6 +43,12 @@ def _select_version(versions: list[_Version]) -> Resource:
     )
 
 
+def has_known_order(first: Resource, second: Resource) -> bool:
+    """Whether one of two versions applies, whichever file is newer."""
+    pairs = (first.updated_at, second.updated_at), (first.version, second.version)
+    return first.is_removed or second.is_removed or any(None not in p and p[0] != p[1] for p in pairs)
+
+
 def _get_namespace(reference: str) -> str:
     return "" if _KEY_PATTERN.match(reference) else reference.rstrip("|").rpartition("|")[0] or reference[:4]
 

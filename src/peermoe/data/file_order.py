@@ -1,0 +1,67 @@
+"""Orders export files by age, and says which pairs have no known order. See journal/visit-identifiers.md."""
+
+import re
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from pathlib import Path
+from typing import Final
+
+from peermoe.data.dates import FIELD_ORDERS, parse_timestamp, search_date
+
+# Files that were modified within less were probably copied together.
+_MIN_TIME_DIFFERENCE_NS: Final = 1_000_000_000
+
+
+def _get_series(path: Path) -> str:
+    """Names that differ only in a date or in numbers are one series."""
+    stem = path.stem.lower()
+    return re.sub(r"\d+", "0", stem.replace(date, "0") if (date := search_date(stem)) else stem)
+
+
+def _compute_name_keys(paths: Sequence[Path]) -> dict[Path, tuple[float, list[int]]]:
+    days = {path: parse_timestamp(search_date(path.stem)) for path in paths}
+    order = next((order for order in FIELD_ORDERS if all(order in item for item in days.values())), "")
+    return {path: (days[path].get(order, 0), list(map(int, re.findall(r"\d+", path.stem)))) for path in paths}
+
+
+class FileOrder:
+    def __init__(self, modified_times: Mapping[Path, int], latest_days: Mapping[Path, float] = {}) -> None:
+        """`modified_times` are in nanoseconds. `latest_days` has the date of a file's latest visit."""
+        self._times, self._series = modified_times, {path: _get_series(path) for path in modified_times}
+        # Oldest first. Within a series the names decide, because copying changes the times.
+        self.paths = sorted(modified_times, key=lambda path: (modified_times[path], path.name))
+        self._name_keys: dict[Path, tuple[float, list[int]]] = {}
+        self._aliases: dict[Path, Path] = {}
+        series_indices: dict[str, list[int]] = {}
+        for index, path in enumerate(self.paths):
+            series_indices.setdefault(self._series[path], []).append(index)
+        for indices in series_indices.values():
+            keys = _compute_name_keys(paths := [self.paths[index] for index in indices])
+            # A number may start again, as from `hour_23` to `hour_00`. Times and visits together outweigh it.
+            days = [latest_days.get(path, 0) for path in paths]
+            is_chronological = all(days) and days[0] < days[-1] and all(a <= b for a, b in pairwise(days))
+            if is_chronological and not any(day for day, _ in keys.values()):
+                keys = {path: (day, [modified_times[path]]) for path, day in zip(paths, days, strict=True)}
+            self._name_keys |= keys
+            for index, path in zip(indices, sorted(paths, key=keys.__getitem__), strict=True):
+                self.paths[index] = path
+
+    def add_alias(self, alias: Path, path: Path) -> None:
+        """`alias` is as old as `path`."""
+        self._aliases[alias] = path
+
+    def is_known(self, older: Path, newer: Path) -> bool:
+        """Whether their order in `paths` follows from dates, or from times that nothing contradicts."""
+        older, newer = (self._aliases.get(path, path) for path in (older, newer))
+        difference_ns = self._times[newer] - self._times[older]
+        first, second = self._name_keys[older], self._name_keys[newer]
+        if self._series[older] != self._series[newer] or first == second:
+            return difference_ns >= _MIN_TIME_DIFFERENCE_NS
+        return bool(first[0]) or difference_ns >= 0
+
+
+def describe_unknown_order(older: Path, newer: Path, subject: str) -> str:
+    return (
+        f"{older} and {newer.name} differ in {subject}, and neither names nor times show which is "
+        f"newer; {newer.name} applies. Give both one name with different dates, or touch the newer one"
+    )
