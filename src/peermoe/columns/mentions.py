@@ -10,8 +10,17 @@ from peermoe.columns.declaration import Column
 from peermoe.columns.migration import resolve_column
 from peermoe.columns.quantities import identify_column
 from peermoe.columns.record import IMPLAUSIBLE_VALUE, Cell, Note, Record
+from peermoe.columns.vital_signs import list_passed_levels
 from peermoe.text import normalise_text
 
+# What follows a saturation on oxygen: `on 4L NC`, `via NRB`.
+_OXYGEN_SUPPLY: Final = (
+    r"[ (]{0,2}(?:(?:on|via|with|despite|w/|@)[ ]?(?:an?[ ])?)?"
+    r"(?:\d\d?(?:\.\d)?[ ]?(?:l|lpm|lit(?:re|er)s?)(?:nc|np)?"
+    r"|nc|np|nrb?m?|non.?rebreather|nasal[ ](?:cannula|prongs)|(?:face[ ]?|simple[ ])mask"
+    r"|hfn[co]|high.?flow|[bc]i?pap|niv|bvm)\b"
+    r"|[ ](?:on|despite)[ ](?:(?:home|supplemental|\d\d%)[ ])?(?:o2|oxygen|fio2|mask|venturi|vent|air)\b"
+)
 _DECIMAL: Final = r"\d{1,6}(?:\.\d{1,17}|,\d(?!\d))?"
 # After a space, these spellings of units are more often words: `HR 170 in triage`. `170's` has no feet.
 _WORD: Final = r"hr[ :=]*\d|'s\b|(?<=\ )(?:in|do|st|mon|[kmw])\b"
@@ -20,6 +29,7 @@ _VALUE_PATTERN: Final = re.compile(
     (?P<value>(?>{_DECIMAL}(?:-{_DECIMAL})?)(?:(?:'?s)?\ ?(?:/|over)\ ?(?:\d{{1,3}}|p(?:alp)?\b))?+
     (?:\ ?{DEGREES})?(?:[ -]?(?!{_WORD}){ANY_UNIT})?+)
     (?P<mean>/\d{{2,3}}\b)?(?:'?s\b)?(?P<air>\ ?(?:on\ )?(?:ra|room\ air)\b
+        | (?<=[4-9]\d%)(?={_OXYGEN_SUPPLY})
         | (?<=%)\ (?:s[ap]o2|(?:o2\ )?sats?|saturation)\b(?![ :=]*\d))?(?!\w|[/.:-]\d)(?P<old>[ -]old\b)?
     (?P<systolic>\ systolic\b(?![ :=]*\d))?""",
     re.I | re.X,
@@ -41,7 +51,16 @@ _UNIT_PATTERNS: Final = {
     quantities.TEMPERATURE: re.compile(r"(?:\.\d+|\u00b0) ?[cf]$", re.I),
     quantities.AGE: re.compile(r"(?:y[/.]?o[mf]?|m/o)$", re.I),
 }
-_NEGATION_PATTERN: Final = re.compile(r"\b(?:no|not|denies|without|if) $", re.I)
+_NEGATION_PATTERN: Final = re.compile(
+    r"(?:(?P<answer>[:=?-] ?)?\b(?:no|not|denies|without)|\b(?P<condition>if)) $", re.I
+)
+_MAX_CUE_LENGTH: Final = 12
+# A removed measurement must still end the scope of a negation: `denies fever, HR 120, chest pain`.
+_OPEN_SCOPE_PATTERN: Final = re.compile(
+    r"\b(?:no|not|nil|neg|negative|without|den(?:y|ies|ied))\b[^.;|]*$", re.I
+)
+_WORDS_FOLLOW_PATTERN: Final = re.compile(r"[^.;|]*?[a-z]", re.I)
+_MAX_SCOPE_LENGTH: Final = 200
 _LINKING_WORD: Final = (
     r"(?:score|level|reading|of|is|was|were|at|in|the|to|from|as|per|by|ems|on|arrival|scene|home|today"
     r"|now|then|later|initially|currently|still|repeat|recheck|only|about|around|approx|approximately"
@@ -125,8 +144,13 @@ _DIGIT_PATTERN: Final = re.compile(r"\d")
 
 
 class MentionReader:
-    def __init__(self, structured_columns: Sequence[Column | str]) -> None:
-        self._declarations = {column.name: column for column in map(resolve_column, structured_columns)}
+    def __init__(
+        self, structured_columns: Sequence[Column | str], implicit_columns: Sequence[Column] = ()
+    ) -> None:
+        self._declarations = {
+            column.name: column for column in (*map(resolve_column, structured_columns), *implicit_columns)
+        }
+        self._implicit_names = frozenset(column.name for column in implicit_columns)
         self._columns = columns = [name for name, column in self._declarations.items() if column.has_numbers]
         by_quantity: dict[quantities.Quantity | None, list[str]] = {}
         for column in columns:
@@ -196,14 +220,24 @@ class MentionReader:
             elif unread_columns is not None:
                 unread_columns += self._find_unread_columns(match, previous_end)
                 unread_columns += _find_series_columns(match, previous_end, previous_cells)
-            if used := [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]:
+            used = [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]
+            if used or (mentioned and self._implicit_names.issuperset(cell.column for cell in mentioned)):
                 cells |= {cell.column: cell for cell in used}
                 parts.append(text[kept_start:start].rstrip(" ,"))
                 kept_start = match.end()
+                if _OPEN_SCOPE_PATTERN.search(parts[-1][-_MAX_SCOPE_LENGTH:]) and _WORDS_FOLLOW_PATTERN.match(
+                    text, kept_start
+                ):
+                    parts.append(";")
         if not parts:
             return record
         text = "".join([*parts, text[kept_start:]]).lstrip(" ,;.").rstrip(" ,")
-        return Record(text, tuple(cells[column] for column in self._declarations if column in cells))
+        ordered = [cells[column] for column in self._declarations if column in cells]
+        return Record(
+            text,
+            tuple(cell for cell in ordered if cell.column not in self._implicit_names),
+            tuple(cell for cell in ordered if cell.column in self._implicit_names),
+        )
 
     def _find_label(self, match: re.Match[str], min_start: int = 0) -> re.Match[str] | None:
         start = max(match.start() - self._max_label_length, min_start)
@@ -238,7 +272,12 @@ class MentionReader:
 
     def _list_critical_columns(self, pairs: Iterable[tuple[str, str]]) -> list[str]:
         records = (self.read_note(f"{name} {value}") for value, name in dict.fromkeys(pairs))
-        return [cell.column for record in records for cell in record.cells if is_critical_cell(cell)]
+        return [
+            cell.column
+            for record in records
+            for cell in record.cells + record.implicit_cells
+            if is_critical_cell(cell)
+        ]
 
     def _find_flagged_columns(self, text: str) -> Iterator[str]:
         """Yield the column of each severe value with an attached letter, as in `SpO2 78L`."""
@@ -292,6 +331,9 @@ class MentionReader:
     def _find_unread_columns(self, match: re.Match[str], previous_end: int) -> list[str]:
         """In `pulse taken by her mother 170`, the number may or may not be the pulse."""
         text, value, columns = match.string, match["value"], []
+        # No patient has a saturation of 15%, but a probe on a patient in arrest may show it.
+        if re.fullmatch(r"1?\d ?%", value) and (label := self._find_label(match, previous_end)):
+            return self._get_columns(label) if _VITAL_SIGN_LABEL_PATTERN.match(label[0]) else []
         if match["mean"] or not (
             _VALUE_END_PATTERN.match(text, match.end()) and re.match(r"[2-9]\d|1\d\d", value)
         ):
@@ -328,13 +370,15 @@ class MentionReader:
         return not (
             (is_lone_pressure and not _COMPARISON_PATTERN.match(text, end + 1, match.start()))
             or (is_hour and re.search(r"(?i)(?:\d|an|one|per|last) ?$", preceding))
-            or _NEGATION_PATTERN.search(preceding)
+            or _is_denied(label, match.start())
             or self._heading_pattern.search(text, end, match.start())
         )
 
     def _is_preferred(self, mentioned: Cell, current: Cell | None) -> bool:
         if current is None or not current.text:
             return True
+        if current.column in self._implicit_names:
+            return _rank_value(mentioned) > _rank_value(current)
         # An age in the text may be a relative's.
         is_comparable = current.value is not None and current.column not in self._age_columns
         return is_comparable and count_abnormal_levels(mentioned) > count_abnormal_levels(current)
@@ -370,7 +414,7 @@ class MentionReader:
         text, name, value = match.string, _get_name(label), match["value"]
         preceding = _get_preceding(label, 9)
         following = text[match.end() : match.end() + self._max_label_length].lstrip()
-        if _NEGATION_PATTERN.search(preceding) or _COUNT_PATTERN.match(text, match.start()):
+        if _is_denied(label, match.start()) or _COUNT_PATTERN.match(text, match.start()):
             return False
         has_clause_end = re.search("[.,;|?]", text[_get_name_end(label) : label.end()])
         if has_clause_end and not self._is_next_line_value(label, match, min_start):
@@ -413,6 +457,19 @@ class MentionReader:
         return bool(
             _VALUE_END_PATTERN.match(text, match.end()) or self._heading_pattern.match(text, match.end() + 1)
         )
+
+
+def _rank_value(cell: Cell) -> tuple[bool, int, int]:
+    return is_critical_cell(cell), count_abnormal_levels(cell), len(list_passed_levels(cell))
+
+
+def _is_denied(label: re.Match[str], value_start: int) -> bool:
+    """`no fever over 38` has no measurement. In `smoker: no HR 170`, the cue answers another question."""
+    if not (cue := _NEGATION_PATTERN.search(_get_preceding(label, _MAX_CUE_LENGTH))):
+        return False
+    is_threshold = _COMPARISON_PATTERN.search(label.string, label.start(), value_start)
+    is_finding = _FINDING_PATTERN.match(_get_name(label)) or _get_name(label).startswith("temp")
+    return bool(is_threshold or cue["condition"] or (is_finding and not cue["answer"]))
 
 
 def _get_name(label: re.Match[str]) -> str:
@@ -496,7 +553,7 @@ def _is_pressure_pair(match: re.Match[str]) -> bool:
 def _identify_value(match: re.Match[str]) -> quantities.Quantity | None:
     """Return the quantity of a value without a label."""
     value = match["value"]
-    if match["air"]:
+    if match["air"] is not None:
         return quantities.SATURATION
     if match["systolic"] or _is_pressure_pair(match):
         return quantities.BLOOD_PRESSURE

@@ -42,6 +42,8 @@ class Record(msgspec.Struct, frozen=True, gc=False):
     text: str
     # A column that a plain text does not mention has no cell.
     cells: tuple[Cell, ...]
+    # The free text's vital signs and codes that have no declared column. Only the shipped models get any.
+    implicit_cells: tuple[Cell, ...] = ()
 
 
 Note = str | Record
@@ -56,7 +58,7 @@ def is_empty_text(note: Note) -> bool:
         # `format_note` writes a column without a value as its name and a space.
         text, *fields = note.split(SEPARATOR)
         return not any(map(str.isalnum, text)) and all(field.endswith(" ") for field in fields)
-    return is_empty_text(note.text) and not any(cell.text for cell in note.cells)
+    return is_empty_text(note.text) and not any(cell.text for cell in note.cells + note.implicit_cells)
 
 
 def count_characters(note: Note) -> int:

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any, Final, NamedTuple, cast
 
 from peermoe.columns import Note, count_characters
-from peermoe.columns.note_filter import NoteFilter, NoteReport
+from peermoe.columns.note_filter import ImplicitCells, NoteFilter, NoteReport
 from peermoe.model.personalisation import copy_trainer
 from peermoe.model.protocol import ExpertLoader, Model, ModelSpec, RoutedBatch, Tensors, Trainer, Vector
 from peermoe.model.repeated_notes import RepeatedNotes, compute_once
@@ -122,8 +122,15 @@ class FilteredModel:
         # Only a model whose trainers accept a FactoredMatrix has this method.
         self.view_initial_weights = getattr(model, "view_initial_weights", None)
         self._model = model
+        implicit_cells = ImplicitCells.NONE
+        if getattr(model, "reads_implicit_cells", False) and spec.options.get("numbers", True):
+            is_moved = spec.options.get("revision", 1) != 1
+            implicit_cells = ImplicitCells.MOVED if is_moved else ImplicitCells.COPIED
         self._note_filter = NoteFilter(
-            spec.vocabulary or Vocabulary(), spec.get_columns(), getattr(model, "reads_records", False)
+            spec.vocabulary or Vocabulary(),
+            spec.get_columns(),
+            getattr(model, "reads_records", False),
+            implicit_cells,
         )
 
     def create_initial_weights(self, expert: int) -> Tensors | None:

@@ -1,8 +1,10 @@
 """Tells whether adjacent words plainly form one finding. A word that these lists lack may start another."""
 
+import re
 from collections.abc import Sequence
 from typing import Final
 
+from peermoe.text.emergency_list import search_emergency_terms
 from peermoe.text.negation import (
     DETERMINERS,
     EVENTS,
@@ -15,8 +17,9 @@ from peermoe.text.negation import (
     is_word,
     parse_tokens,
 )
+from peermoe.text.vocabulary import find_word_kind, is_possible_finding
 
-_BODY_PARTS: Final = parse_tokens(
+BODY_PARTS: Final = parse_tokens(
     """abd abdo abdomen airway ankle appetite arm arms back belly bladder blood body bone bowel brain breast
     calf chest ear elbow exertion eye eyes face feet finger flank foot gait groin hand hands head hearing
     heart hip jaw joint kidney knee leg legs limb lip lips lung memory motor mouth muscle neck neuro nose resp
@@ -54,6 +57,9 @@ _PLAIN_MODIFIERS: Final = parse_tokens(
     recurrent red related reported s serious significant substernal such tonic unexplained unilateral visible
     witnessed"""
 )
+_SITE_ADJECTIVE_PATTERN: Final = re.compile(
+    rb"(?!hospital|referral|arrival)[a-z]{3,}(?:al|lar|ary|ory|eous|ior)"
+)
 _LINKING_WORDS: Final = DETERMINERS | MODIFIERS | _NAMING_MODIFIERS | _PLAIN_MODIFIERS
 _LOCATIVES: Final = parse_tokens("at in of on to")
 TIME_WORDS: Final = STATEMENT_WORDS | parse_tokens(
@@ -68,32 +74,43 @@ ADJUNCT_WORDS: Final = (TIME_WORDS | _LOCATIVES) - {b"pale", b"clammy"} | parse_
 
 def is_descriptive_word(word: bytes) -> bool:
     """Whether `word` suggests an event that took place: "second seizure", "episode of syncope"."""
-    if word in _NAMING_MODIFIERS or word in _BODY_PARTS or word in _LOCATIVES or is_symptom(word):
+    if word in _NAMING_MODIFIERS or word in BODY_PARTS or word in _LOCATIVES or is_symptom(word):
         return False
     is_modifier = len(word) > 2 and bool(MODIFIER_PATTERN.fullmatch(word))
     return is_modifier or word in DETERMINERS or word.startswith(b"episode")
 
 
 def _continues_body_part(word: bytes) -> bool:
-    is_new_phrase = (
-        word in _BODY_PARTS or word in _NAMING_MODIFIERS or word in EVENTS or word in ADJUNCT_WORDS
-    )
+    is_new_phrase = word in BODY_PARTS or word in _NAMING_MODIFIERS or word in EVENTS or word in ADJUNCT_WORDS
     is_item_end = not is_word(word) or word in ITEM_SEPARATORS or word in TERMINATORS
     return word == b"wall" or not (is_new_phrase or is_item_end)
+
+
+def is_compound(first: bytes, second: bytes) -> bool:
+    """Whether `second` cannot be a report of its own after `first`: "mucosal lesions", "silent chest"."""
+    if (
+        is_symptom(first)
+        or second in EVENTS
+        or search_emergency_terms(word := second.decode(errors="replace"))
+    ):
+        return False
+    is_noun = bool(find_word_kind(word)) and not word.endswith(("ing", "ed", "y", "less", "ish"))
+    is_finding = is_symptom(second) or is_possible_finding(word) or not is_noun or second in STATEMENT_WORDS
+    return bool(_SITE_ADJECTIVE_PATTERN.fullmatch(first)) or not (is_finding or second in _NAMING_MODIFIERS)
 
 
 def continues_phrase(tokens: Sequence[bytes], index: int) -> bool:
     """Whether the word at `index` continues the finding before it. Two more tokens must follow."""
     first, second, following = tokens[index - 1 : index + 2]
     if second in _LOCATIVES:
-        is_site = following in _BODY_PARTS and not _continues_body_part(tokens[index + 2])
+        is_site = following in BODY_PARTS and not _continues_body_part(tokens[index + 2])
         is_site |= following in (b"left", b"right", b"mental") and second != b"of"
         return is_site or (second == b"of" and first in _RELATIONAL_NOUNS)
     # These have an object of their own in "loss of consciousness" and "difficulty breathing".
     is_head = following != b"of" and not (second == b"difficulty" and following.endswith(b"ing"))
     if (is_head and second in _HEAD_NOUNS) or (second == b"blood" and first in (b"up", b"vomiting")):
         return True
-    if first in _BODY_PARTS:
+    if first in BODY_PARTS:
         return _continues_body_part(second) and tokens[index - 2] not in _COMPLAINT_ADJECTIVES
     if first in (b"with", b"onset"):
         return tokens[index - 2] in (b"associated", b"acute", b"new", b"sudden")

@@ -10,7 +10,7 @@ from typing import Final
 
 from peermoe.text import negation
 from peermoe.text.negation import AMBIGUOUS, NEGATED, is_symptom, is_word, parse_tokens
-from peermoe.text.phrases import ADJUNCT_WORDS, TIME_WORDS, continues_phrase, is_descriptive_word
+from peermoe.text.phrases import ADJUNCT_WORDS, TIME_WORDS, continues_phrase, is_compound, is_descriptive_word
 
 _AFFIRMATIVE_ANSWERS: Final = parse_tokens("yes y")
 _ANSWERS: Final = _AFFIRMATIVE_ANSWERS | parse_tokens("no n none")
@@ -140,6 +140,13 @@ class UncertainScopes:
             continues_phrase(self._tokens, index)
             or (ADJUNCT_WORDS.isdisjoint((first, second)) and self._is_trained_phrase(first, second))
             or self._is_after_slash(index)
+            or (self._is_two_word_item(index) and is_compound(first, second))
+        )
+
+    def _is_two_word_item(self, last_index: int) -> bool:
+        previous, following = self._tokens[last_index - 2], self._tokens[last_index + 1]
+        return (previous in negation.PREFIX_CUES or previous in negation.ITEM_SEPARATORS) and (
+            following in _SENTENCE_ENDS or following in negation.ITEM_SEPARATORS
         )
 
     def _find_phrase_stop(self, item: range) -> int:

@@ -17,6 +17,8 @@ VOCABULARY_FILE: Final = Path(__file__).with_name("words") / "vocabulary.txt"
 NAME_FILE: Final = VOCABULARY_FILE.with_name("names.txt")
 # Sorted lines of the vocabulary's words that are also given names.
 GIVEN_NAME_FILE: Final = VOCABULARY_FILE.with_name("given_names.txt")
+_CLINICAL_FILE: Final = VOCABULARY_FILE.with_name("clinical.txt")
+_CONTEXT_SECTIONS: Final = ("Anatomy", "Care and course", "People and time")
 # Any English text has these words, so they say nothing about its topic.
 FUNCTION_WORDS: Final = frozenset(
     """a about after all am an and any are as at back be been before but by can could did do does for from get
@@ -99,6 +101,24 @@ def _find_line(path: Path, prefix: bytes) -> bytes | None:
 def find_word_kind(folded_word: str) -> WordKind | None:
     line = _find_line(VOCABULARY_FILE, folded_word.encode() + b" ")
     return WordKind(line.split()[1].decode()) if line else None
+
+
+@functools.cache
+def _read_context_words() -> frozenset[str]:
+    sections = re.split(r"^# (.+)$", _CLINICAL_FILE.read_text("utf-8"), flags=re.M)
+    texts = (
+        text for title, text in zip(sections[1::2], sections[2::2], strict=True) if title in _CONTEXT_SECTIONS
+    )
+    return frozenset(" ".join(texts).split())
+
+
+def is_context_word(folded_word: str) -> bool:
+    """Whether a word says where, when, how or to whom something happened, and so names no finding."""
+    return folded_word in _read_context_words() or folded_word.endswith(("ally", "rly", "ously", "tly"))
+
+
+def is_possible_finding(folded_word: str) -> bool:
+    return find_word_kind(folded_word) is WordKind.CLINICAL and not is_context_word(folded_word)
 
 
 def is_possible_name(folded_word: str) -> bool:

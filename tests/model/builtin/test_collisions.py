@@ -111,12 +111,12 @@ def test_unrelated_text_with_a_clinical_word_gets_no_acuity(small_network):
         assert answer_count == 0
 
 
-def test_word_stays_known_for_four_rounds_after_its_last_report():
+def test_word_stays_known_for_six_rounds_after_its_last_report():
     words, results = np.array([11, 13], np.uint32), []
     shared = {KNOWN_WORDS: np.zeros(KNOWN_WORDS_SHAPE, np.float32)}
-    for update_count in range(1, 10):
+    for update_count in range(1, 14):
         shared["update_count"] = np.array([update_count], np.float32)
-        marks = known_words.mark_words(words[: 1 + (update_count <= 4)], shared)
+        marks = known_words.mark_terms(words[: 1 + (update_count <= 6)], shared)
         shared |= known_words.update_filter(shared, {KNOWN_WORDS: marks})
-        results.append(known_words.confirm_words(words, shared).tolist())
-    assert results == [[True, True]] * 8 + [[True, False]]
+        results.append(known_words.KnownTerms(shared).confirm_terms(words).tolist())
+    assert results == [[True, True]] * 12 + [[True, False]]

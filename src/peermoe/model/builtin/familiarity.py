@@ -7,7 +7,7 @@ estimate exceeds what collisions give most random words. See journal/abstention.
 import math
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Final
 
@@ -26,14 +26,14 @@ from peermoe.model.builtin.features import (
     extract_features,
     hash_phrase,
 )
-from peermoe.model.builtin.known_words import confirm_words
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
+from peermoe.model.builtin.trained_terms import TrainedTerms
 from peermoe.model.ignored import UntrainedWords
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.text.derivation import is_rare_word
 from peermoe.text.negation import AFFIRMED, NEGATED, is_word
 from peermoe.text.unknown_words import has_unread_clause
-from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, WordKind, find_word_kind
+from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, WordKind, find_word_kind, is_context_word
 from peermoe.text.word_cache import WordCache
 
 _FUNCTION_HASHES: Final = np.unique(extract_features([" ".join(FUNCTION_WORDS)], Options()).words.hashes)
@@ -58,7 +58,7 @@ _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
 
 
 def _find_term_kind(word: str) -> WordKind | None:
-    if not _TERM_PATTERN.fullmatch(word):
+    if not _TERM_PATTERN.fullmatch(word) or is_context_word(word):
         return None
     return WordKind.RARE if is_rare_word(word) else find_word_kind(word)
 
@@ -77,6 +77,18 @@ def _list_terms(
     return rows
 
 
+def _select_prose_words(words: Iterable[tuple[int, str]], notes: Sequence[Note]) -> list[tuple[int, str]]:
+    """Omit the words of categories and of the names of columns, which are reported with their cells."""
+
+    def is_prose(note: Note, word: str) -> bool:
+        if isinstance(note, str) or not note.cells:
+            return True
+        texts = note.text, *(cell.words for cell in note.cells if cell.is_prose)
+        return any(word in text.casefold() for text in texts)
+
+    return [(row, word) for row, word in words if any(is_prose(notes[row], w) for w in word.split())]
+
+
 def _estimate_frequencies(tables: tuple[Vector, Vector], terms: Hashes) -> Vector:
     first, second = (
         table[compute_buckets(terms, len(table), shift)] for table, shift in zip(tables, (0, 16), strict=True)
@@ -88,7 +100,7 @@ class FamiliarityTest:
     """A likelihood-ratio test on how many of a text's words are known, calibrated to one shared version."""
 
     def __init__(self, shared: Tensors, options: Options, is_acuity: bool = False) -> None:
-        self._shared, self._options, self._is_acuity = shared, options, is_acuity
+        self._options, self._is_acuity = options, is_acuity
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
         self._term_frequencies: dict[str, tuple[float, float]] = {}
@@ -115,6 +127,14 @@ class FamiliarityTest:
         self._known_score = math.log((1 - unknown_rate) / _FOREIGN_KNOWN_RATE)
         self._unknown_score = math.log(unknown_rate / (1 - _FOREIGN_KNOWN_RATE))
         self._zero_frequency = single_frequency / 10
+        self.trained_terms = TrainedTerms(
+            shared, options, estimate, self._zero_frequency, self._min_frequency
+        )
+        # Without the filter, only the collision bound shows that a term is trained.
+        has_filter = not self.trained_terms.filter.is_empty
+        self._min_statement_frequency = (
+            min_frequency if has_filter else max(self._min_word_frequency, min_frequency)
+        )
         self._min_flag_frequency = max(self._min_frequency, self._zero_frequency)
         # Terms of one note are not sent without `reveal_single_note_terms`, so those of two count too.
         new_term_count = float(frequencies[frequencies <= 2 * single_frequency].sum())
@@ -128,7 +148,7 @@ class FamiliarityTest:
         bounds = [np.interp(quantiles, np.linspace(0, 1, len(t) - 1), np.sort(t[1:])) for t in self._tables]
         return list(np.minimum(*bounds).tolist())
 
-    def find_frequent_words(self, word_terms: Hashes) -> NDArray[np.bool_]:
+    def _find_frequent_words(self, word_terms: Hashes) -> NDArray[np.bool_]:
         return np.asarray(np.minimum(*self._estimate_frequencies(word_terms).T) > self._min_frequency)
 
     def find_untrained_words(
@@ -136,10 +156,10 @@ class FamiliarityTest:
     ) -> UntrainedWords:
         """A pretrained encoder reads every word, but only training shows that one is an emergency."""
         assert isinstance(features, ParsedFeatures)
-        word_estimates, stem_estimates = self._estimate_frequencies(features.word_terms).T
+        word_estimates = self._estimate_frequencies(features.word_terms[:, 0])
         rows, findings = dict[int, list[str]](), list[tuple[int, str]]()
         if not has_encoder:
-            is_untrained = np.maximum(word_estimates, stem_estimates) < self._zero_frequency
+            is_untrained = self.trained_terms.find_dropped_words(features)
             rows = _list_terms(features, is_untrained, WordKind.CLINICAL)
             is_untrained = word_estimates <= max(
                 self._zero_frequency, self._min_word_frequency * self._is_acuity
@@ -148,11 +168,18 @@ class FamiliarityTest:
                 if has_unread_clause(join_words(notes[row]).lower(), set(words)):
                     findings += [(row, word) for word in words]
         findings += self.find_rare_emergencies(features) + self._find_denied_words(features, word_estimates)
+        if self._is_acuity:
+            statements = self.trained_terms.find_untrained_statements(features, self._min_statement_frequency)
+            findings += _select_prose_words(statements, notes)
         # In a small network, too many notes have an untrained term to abstain on each.
         unsafe_rows = {row for row, _ in findings}.union(rows if self._are_new_words_rare else ())
         for row, word in findings:
             rows.setdefault(row, []).append(word)
-        return UntrainedWords({row: list(dict.fromkeys(words)) for row, words in rows.items()}, unsafe_rows)
+        if features.untrained_terms and not has_encoder:
+            dropped = self.trained_terms.list_dropped_words(features).items()
+            for row, word in _select_prose_words(((row, w) for row, words in dropped for w in words), notes):
+                rows.setdefault(row, []).append(word)
+        return UntrainedWords({row: " ".join(words).split() for row, words in rows.items()}, unsafe_rows)
 
     def _find_denied_words(self, features: ParsedFeatures, frequencies: Vector) -> list[tuple[int, str]]:
         """Return the row and the word of each plain report that training notes may only have denied."""
@@ -172,6 +199,8 @@ class FamiliarityTest:
                 total, ambiguous = (
                     float(self._estimate_frequencies(h).min()) for h in hash_emergency_term(term)
                 )
+                words = extract_features([term], self._options).word_terms[1:]
+                total *= bool(self.trained_terms.confirm_terms(words).all())
                 # `no daytime seizure` may be a denial, so it trains its own form but no plain report.
                 self._term_frequencies[term] = (
                     total - ambiguous * (ambiguous > self._max_collision_frequency),
@@ -181,9 +210,11 @@ class FamiliarityTest:
                 occurrences.append((row, term))
         return occurrences
 
-    def is_rare_measurement(self, terms: Sequence[int]) -> bool:
-        frequencies = self._estimate_frequencies(np.array(terms, np.uint32))
-        return not terms or bool(frequencies.min() <= self._min_emergency_frequency)
+    def is_rare_measurement(self, terms: Sequence[int], is_marked: bool = True) -> bool:
+        hashes = np.array(terms, np.uint32)
+        if is_marked and not self.trained_terms.confirm_terms(hashes).all():
+            return True
+        return not terms or bool(self._estimate_frequencies(hashes).min() <= self._min_emergency_frequency)
 
     def is_trained_phrase(self, first: bytes, second: bytes) -> bool:
         """Whether several notes affirm the pair of words and several negate it, as they do a finding."""
@@ -249,11 +280,13 @@ class FamiliarityTest:
     def detect_unfamiliar_texts(self, features: Features, is_filtered: bool) -> NDArray[np.bool_]:
         assert isinstance(features, ParsedFeatures)
         hashes, starts = features.words.hashes, features.words.offsets[:-1]
-        is_unknown = ~self.find_frequent_words(features.word_terms) & (hashes != 0)
+        is_unknown = ~self._find_frequent_words(features.word_terms) & (hashes != 0)
         is_content = _FUNCTION_HASHES.take(_FUNCTION_HASHES.searchsorted(hashes), mode="clip") != hashes
         is_known = is_content & ~is_unknown
         scores = np.add.reduceat(self._known_score * is_known + self._unknown_score * is_unknown, starts)
-        is_known[is_known] = confirm_words(hashes[is_known], self._shared)
+        is_known[is_known] = self.trained_terms.filter.confirm_terms(features.word_terms[is_known]).all(
+            axis=1
+        )
         has_known_word, lengths = np.logical_or.reduceat(is_known, starts), features.words.lengths
         # Without the vocabulary, nothing shows whether a new word may be a complaint.
         may_lack_known_word = is_filtered and self._has_short_notes

@@ -3,7 +3,7 @@
 import struct
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import Final
 
@@ -85,6 +85,9 @@ class Features:
     # The terms of each word and of its stem, of shape (words, 2).
     word_terms: Hashes
 
+    def get_gate_words(self) -> HashRows:
+        return self.words
+
     def select_rows(self, rows: Indices) -> "Features":
         positions, offsets = self.words.locate_rows(rows)
         words = HashRows(self.words.hashes[positions], offsets)
@@ -103,6 +106,14 @@ class ParsedFeatures(Features):
     token_indices: Indices
     polarities: NDArray[np.uint8]
     ambiguous_terms: Hashes
+    # For each extracted term, the one or two terms of words or stems that it consists of, or zeros.
+    term_sources: Hashes
+    # Set once the untrained terms and words have been removed.
+    gate_words: HashRows | None = field(default=None, kw_only=True)
+    untrained_terms: HashRows | None = field(default=None, kw_only=True)
+
+    def get_gate_words(self) -> HashRows:
+        return self.gate_words or self.words
 
     def list_words(self, is_selected: NDArray[np.bool_]) -> Iterator[tuple[int, str]]:
         """Yield the row and the spelling of each selected word."""
@@ -207,9 +218,14 @@ def _hash_words(records: NDArray[np.void], is_negated: Hashes, options: Options)
     return words, combine_hashes(records["stem"], is_negated + np.uint32(2)) if options.stems else words
 
 
+def hash_words(tokens: Sequence[bytes], options: Options) -> tuple[Hashes, Hashes]:
+    """Return the terms of the words and of their stems, each with an affirmed and a negated row."""
+    return _hash_words(_read_tokens(tokens), np.array([[AFFIRMED], [NEGATED]], np.uint32), options)
+
+
 def hash_phrase(phrase: Sequence[bytes], options: Options) -> Hashes:
     """Return the terms of the words of `phrase`, both affirmed and negated."""
-    words, stems = _hash_words(_read_tokens(phrase), np.array([[AFFIRMED], [NEGATED]], np.uint32), options)
+    words, stems = hash_words(phrase, options)
     return np.concatenate([words, stems, combine_hashes(stems[:, :-1], stems[:, 1:])], axis=None)
 
 
@@ -261,6 +277,10 @@ def _compute_features(
         terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
     ambiguous_terms = combine_hashes(hashes, _AMBIGUITY_SALT)
     terms[:, 3] = ambiguous_terms * (is_word & (polarities & AMBIGUOUS != 0))
+    sources = np.zeros((*terms.shape, 2), np.uint32)
+    sources[:, :, 0] = (stems * is_word)[:, None]
+    sources[:, 0, 1] = sources[:, 3, 1] = terms[:, 0]
+    sources[1:, 1, 1] = stems[:-1] * is_word[1:]
     if options.numbers:
         rows = np.flatnonzero(kinds == _NUMBER)
         values = records["value"][rows]
@@ -272,6 +292,8 @@ def _compute_features(
         terms[rows, :-1] = combine_hashes(contexts[:, None], bins)
         # The following word is often a unit, as in "3 days".
         terms[rows, -1] = combine_hashes(~hashes[rows + 1], bins[:, -1]) * is_word[rows + 1]
+        sources[rows, :-1, 0] = terms[previous, :1]
+        sources[rows, -1, 0] = words[rows + 1]
 
     is_term = terms != 0
     is_term[:, 0] |= is_start
@@ -289,6 +311,7 @@ def _compute_features(
         token_indices[gate_rows],
         polarities[gate_rows],
         ambiguous_terms[gate_rows],
+        sources[is_term],
     )
 
 

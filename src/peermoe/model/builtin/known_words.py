@@ -1,11 +1,10 @@
-"""A Bloom filter of the network's frequent words. See journal/abstention.md.
+"""A Bloom filter of the terms that the network has trained. See journal/note-reading.md.
 
-Stems, bigrams and numbers fill the tables of term frequencies, so collisions make one unknown word in 15 look
-frequent there. Clinics therefore confirm those of their words that the tables call frequent. These are few,
-whatever the network's size, and the filter shows no word that the tables hide.
+Hash collisions give an unseen term the weights and the frequency of a trained one. Clinics therefore mark the
+terms that two of their notes have. Of the bigrams, which would saturate the filter, only few are marked.
 
-Each shared update rewrites one part of the filter, with hash functions of its own. A part keeps its previous
-generation too, so that a clinic's absence removes none of its words.
+Each shared update rewrites one part of the filter, with a hash function of its own. A part keeps its previous
+generation too, so that a clinic's absence removes none of its terms.
 """
 
 from typing import Final
@@ -17,44 +16,57 @@ from peermoe.model.builtin.features import Hashes, combine_hashes
 from peermoe.model.builtin.spec import KNOWN_WORDS, KNOWN_WORDS_SHAPE
 from peermoe.model.protocol import Tensors, Vector
 
-_GENERATION_COUNT, _PART_COUNT, _ELEMENT_COUNT = KNOWN_WORDS_SHAPE
-PART_LENGTH: Final = 16 * _ELEMENT_COUNT
-_HASH_COUNT: Final = 3
+_GENERATION_COUNT, PART_COUNT, _ELEMENT_COUNT = KNOWN_WORDS_SHAPE
+# A float32 holds 24 bits exactly.
+_BIT_VALUES: Final = 1 << np.arange(24, dtype=np.uint32)
+PART_LENGTH: Final = len(_BIT_VALUES) * _ELEMENT_COUNT
 
 
-def _compute_buckets(words: Hashes, part: int) -> Hashes:
-    """Return an array of shape (hash functions, words)."""
-    salts = np.arange(part * _HASH_COUNT, (part + 1) * _HASH_COUNT, dtype=np.uint32)
-    return combine_hashes(words, salts[:, None]) % np.uint32(PART_LENGTH)
+def _compute_buckets(terms: Hashes, part: int) -> Hashes:
+    return combine_hashes(terms, np.uint32(part)) % np.uint32(PART_LENGTH)
 
 
-def mark_words(words: Hashes, shared: Tensors) -> Vector:
+def mark_terms(terms: Hashes, shared: Tensors) -> Vector:
     """Return a clinic's term of the sum for this round's part."""
     marks = np.zeros(PART_LENGTH, np.float32)
-    marks[_compute_buckets(words, int(shared["update_count"][0]) % _PART_COUNT)] = 1
+    marks[_compute_buckets(terms, int(shared["update_count"][0]) % PART_COUNT)] = 1
     return marks
 
 
 def update_filter(shared: Tensors, sums: Tensors) -> Tensors:
     if KNOWN_WORDS not in shared:
         return {}
-    # A restart of the schedule follows the network's growth, after which the earlier words are too few.
+    # A restart of the schedule follows the network's growth, after which the earlier terms are too few.
     bits, update_count = shared[KNOWN_WORDS].copy(), int(shared["update_count"][0])
     if not update_count:
         bits[:] = 0
     elif KNOWN_WORDS in sums:
-        generation, part = divmod(update_count, _PART_COUNT)
-        bits[generation % _GENERATION_COUNT, part] = np.packbits(sums[KNOWN_WORDS] > 0).view("<u2")
+        generation, part = divmod(update_count, PART_COUNT)
+        bits[generation % _GENERATION_COUNT, part] = (sums[KNOWN_WORDS] > 0).reshape(
+            _ELEMENT_COUNT, -1
+        ) @ _BIT_VALUES
     return {KNOWN_WORDS: bits}
 
 
-def confirm_words(words: Hashes, shared: Tensors) -> NDArray[np.bool_]:
-    """A part that is still empty refuses no word, and neither does a network without the filter."""
-    is_confirmed = np.ones(len(words), bool)
-    if KNOWN_WORDS not in shared:
+class KnownTerms:
+    """The filter of one shared version. If it is empty, or the network has none, it confirms every term."""
+
+    def __init__(self, shared: Tensors) -> None:
+        # The newest part comes first.
+        self._parts: list[tuple[int, NDArray[np.bool_]]] = []
+        if KNOWN_WORDS in shared:
+            packed = np.bitwise_or.reduce(shared[KNOWN_WORDS].astype(np.int64))
+            bits = (packed[:, :, None] & _BIT_VALUES != 0).reshape(PART_COUNT, PART_LENGTH)
+            parts = (int(shared["update_count"][0]) - 1 - np.arange(PART_COUNT)) % PART_COUNT
+            self._parts = [(part, bits[part]) for part in parts.tolist() if bits[part].any()]
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._parts
+
+    def confirm_terms(self, terms: Hashes, part_count: int = PART_COUNT) -> NDArray[np.bool_]:
+        """Return whether each of `terms` is in the newest `part_count` parts."""
+        is_confirmed = np.ones(terms.shape, bool)
+        for part, bits in self._parts[:part_count]:
+            is_confirmed &= bits[_compute_buckets(terms, part)]
         return is_confirmed
-    parts = np.bitwise_or.reduce(shared[KNOWN_WORDS].astype("<u2"))
-    for part, bits in enumerate(np.unpackbits(parts.view(np.uint8), axis=1)):
-        if bits.any():
-            is_confirmed &= bits[_compute_buckets(words, part)].all(axis=0)
-    return is_confirmed

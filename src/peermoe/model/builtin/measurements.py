@@ -12,8 +12,8 @@ import logging
 import zlib
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from typing import Final, NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,13 +24,18 @@ from peermoe.columns.cells import count_abnormal_levels, find_written_unit, is_c
 from peermoe.columns.migration import declare_fitted_unit, resolve_column
 from peermoe.columns.quantities import AGE, PAIN, Unit, identify_column
 from peermoe.columns.record import INCOMPATIBLE_UNIT, UNFITTED_COLUMN, UNREADABLE_VALUE
+from peermoe.columns.vital_signs import is_abnormal_value
 from peermoe.model.builtin import column_statistics
 from peermoe.model.builtin.column_statistics import FITTED, LOCATED, MEDIAN_INDEX, REFITTING, UNFITTED
 from peermoe.model.builtin.features import HashRows, combine_hashes, compute_offsets
+from peermoe.model.builtin.implicit_cells import list_implicit_terms
+from peermoe.model.builtin.monotonicity import VitalSignPaths, create_paths
 from peermoe.model.builtin.spec import QUANTILES
 from peermoe.model.protocol import Tensors, Vector
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 # row -> the column and the reason of each cell whose value has no effect
 IgnoredCells = Mapping[int, Sequence[tuple[str, str]]]
@@ -100,6 +105,16 @@ class _Scale:
             *self._high_hashes[: bisect_right(self._high, value)],
         ]
 
+    def list_path(self, value: float) -> list[int]:
+        """Return a vital sign's terms from the median outwards, or none for a normal value."""
+        median = self._bounds[MEDIAN_INDEX]
+        if not self.quantity or self.quantity is AGE or not is_abnormal_value(self.quantity, value):
+            return []
+        bounds = dict(zip(self._hashes, self._bounds, strict=True))
+        bounds |= zip(self._low_hashes, reversed(self._low), strict=True)
+        bounds |= zip(self._high_hashes, self._high, strict=True)
+        return sorted(self.list_terms(value), key=lambda term: bounds[term], reverse=value < median)
+
     def is_compatible(self, quantiles: NDArray[np.float64]) -> bool:
         """Whether values with these `quantiles` can be in the network's unit."""
         own, network = quantiles[MEDIAN_INDEX], self._bounds[MEDIAN_INDEX]
@@ -140,14 +155,19 @@ def _create_scales(columns: tuple[Column, ...], states: bytes, quantiles: bytes)
 class Measurements:
     """The cells of some notes. Each distinct cell is converted once."""
 
-    def __init__(self, notes: Sequence[Note], columns: Sequence[Column | str]) -> None:
+    def __init__(
+        self, notes: Sequence[Note], columns: Sequence[Column | str], has_implicit_terms: bool = False
+    ) -> None:
         self._columns = tuple(map(resolve_column, columns[1:]))
         self.is_measured = np.zeros(len(notes), bool)
         self._cells: list[Cell] = []
         self._checked: tuple[dict[str, _Scale], dict[str, LocalColumn]] = {}, {}
-        if not self._columns:
+        if not (self._columns or has_implicit_terms):
             return
-        rows = [() if isinstance(note, str) else note.cells for note in notes]
+        rows = [
+            () if isinstance(note, str) else note.cells + note.implicit_cells * has_implicit_terms
+            for note in notes
+        ]
         indices: dict[Cell, int] = {}
         self._cell_indices = np.fromiter(
             (indices.setdefault(cell, len(indices)) for row in rows for cell in row), np.int32
@@ -166,8 +186,11 @@ class Measurements:
         scales, hashes, lengths, reasons = self._get_scales(shared), list[int](), [], {}
         is_critical = [False] * len(self._cells)
         for index, cell in enumerate(self._cells):
-            scale, start = scales[cell.column], len(hashes)
-            if not cell.text and not cell.problem:
+            start = len(hashes)
+            if not (scale := scales.get(cell.column)):
+                hashes += list_implicit_terms(cell)
+                is_critical[index] = is_critical_cell(cell)
+            elif not cell.text and not cell.problem:
                 hashes.append(scale.empty_hash)
             elif reason := _find_problem(cell, scale, local_columns.get(cell.column)):
                 reasons[index] = cell.column, reason
@@ -189,11 +212,35 @@ class Measurements:
             compute_offsets(terms.lengths + counts),
         ), self._group_by_note(reasons)
 
+    def list_paths(self, shared: Tensors, local_columns: Mapping[str, LocalColumn]) -> VitalSignPaths:
+        """Return the vital signs' terms that `add_terms` adds."""
+        scales, cell_paths, critical_indices = (
+            self._get_scales(shared),
+            dict[int, Sequence[int]](),
+            set[int](),
+        )
+        for index, cell in enumerate(self._cells):
+            if cell.value is None:
+                continue
+            if not (scale := scales.get(cell.column)):
+                cell_paths[index], is_critical = list_implicit_terms(cell), is_critical_cell(cell)
+            elif _find_problem(cell, scale, local_columns.get(cell.column)):
+                continue
+            else:
+                value = scale.convert_value(cell)
+                cell_paths[index], is_critical = scale.list_path(value), scale.is_critical(value)
+            critical_indices.update([index] * is_critical)
+        paths = list(self._iterate_by_note({index: path for index, path in cell_paths.items() if path}))
+        critical_rows = dict(self._iterate_by_note(dict.fromkeys(critical_indices, (_CRITICAL_HASH,))))
+        return create_paths([*paths, *critical_rows.items()])
+
     def find_decisive_cells(self, shared: Tensors) -> dict[Cell, list[int]]:
         """Return the terms of each code, and of each value that is critical or past two thresholds."""
         scales, terms = self._get_scales(shared), {}
         for cell in self._cells:
-            scale, converted = scales[cell.column], cell
+            if not (scale := scales.get(cell.column)):
+                continue
+            converted = cell
             if cell.codes and not (cell.is_category and parse_flag(cell) is False):
                 terms[cell] = scale.list_code_terms(cell)
             if cell.value is None or scale.quantity is None or scale.quantity is AGE:
@@ -217,7 +264,7 @@ class Measurements:
     def check_columns(self, shared: Tensors) -> dict[str, LocalColumn]:
         """Compare the values whose unit is only assumed with the network's, column by column."""
         scales, checked = self._get_scales(shared), self._checked
-        if not self._cells or checked[0] is scales:
+        if not (self._cells and scales) or checked[0] is scales:
             return checked[1]
         local_columns = {}
         for name, scale in scales.items():
@@ -290,7 +337,7 @@ class Measurements:
         counts: dict[str, dict[Cell, int]] = {column.name: {} for column in self._columns}
         totals = np.bincount(self._cell_indices).tolist()
         for cell, count in zip(self._cells, totals, strict=True):
-            if cell.value is not None:
+            if cell.value is not None and cell.column in counts:
                 counts[cell.column][cell] = count
         return counts
 
@@ -307,12 +354,17 @@ class Measurements:
 
     def _group_by_note(self, reasons: Mapping[int, tuple[str, str]]) -> IgnoredCells:
         ignored: dict[int, list[tuple[str, str]]] = {}
-        if reasons:
-            positions = np.flatnonzero(np.isin(self._cell_indices, list(reasons)))
+        for row, reason in self._iterate_by_note(reasons):
+            ignored.setdefault(row, []).append(reason)
+        return ignored
+
+    def _iterate_by_note(self, values: Mapping[int, T]) -> Iterator[tuple[int, T]]:
+        """Yield the row and the value of each occurrence of a cell whose index is in `values`."""
+        if values:
+            positions = np.flatnonzero(np.isin(self._cell_indices, list(values)))
             rows = np.searchsorted(self._offsets, positions, "right") - 1
             for row, index in zip(rows.tolist(), self._cell_indices[positions].tolist(), strict=True):
-                ignored.setdefault(row, []).append(reasons[index])
-        return ignored
+                yield row, values[index]
 
 
 def _compute_quantiles(counts: Mapping[Cell, int], scale: _Scale) -> NDArray[np.float64]:

@@ -14,6 +14,7 @@ from peermoe.model.protocol import SHARED, Model, ModelSpec, Tensors, Trainer
 class BuiltinModel:
     spec: ModelSpec
     reads_records = True
+    reads_implicit_cells = True
 
     def create_initial_weights(self, expert: int) -> Tensors:
         if expert == SHARED:

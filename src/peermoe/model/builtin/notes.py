@@ -14,6 +14,7 @@ from peermoe.columns import Column, Note, get_text, join_words
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Features, HashRows, Indices, extract_features
 from peermoe.model.builtin.measurements import IgnoredCells, LocalColumn, Measurements
+from peermoe.model.builtin.monotonicity import VitalSignPaths
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, Options
 from peermoe.model.protocol import Tensors
 from peermoe.model.sampling import NoteSample
@@ -43,6 +44,8 @@ class RoutedNotes:
     routes: Indices
     # Only under top-2 routing.
     second_routes: Indices | None = field(default=None, kw_only=True)
+    # Only in a prediction that is monotonic in the vital signs.
+    paths: VitalSignPaths | None = field(default=None, kw_only=True)
 
     @cached_property
     def experts(self) -> list[list[int]]:
@@ -62,16 +65,20 @@ class Texts:
         features: Features | None = None,
     ) -> None:
         self.count = len(texts)
-        self.measurements = Measurements(texts, columns)
+        self.measurements = Measurements(texts, columns, options.revision > 1)
         self.features = features or extract_features(list(map(join_words, texts)), options)
         self._has_second_routes = options.routed_expert_count == 2
 
-    def route_notes(self, shared: Tensors, local_columns: Mapping[str, LocalColumn] = {}) -> RoutedNotes:
-        terms, ignored_cells = self.measurements.add_terms(self.features.terms, shared, local_columns)
-        words = self.features.words
+    def route_notes(
+        self, shared: Tensors, local_columns: Mapping[str, LocalColumn] = {}, features: Features | None = None
+    ) -> RoutedNotes:
+        """`features` replace those of the texts."""
+        features = features or self.features
+        terms, ignored_cells = self.measurements.add_terms(features.terms, shared, local_columns)
+        words = features.get_gate_words()
         second_routes = gate.find_second_routes(words, shared) if self._has_second_routes else None
         return RoutedNotes(
-            self.features,
+            features,
             self.measurements.is_measured,
             ignored_cells,
             terms,

@@ -13,11 +13,13 @@ from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.label_order import get_label_basis, is_ordered
 from peermoe.model.builtin.solver import BlockDesign, SparseDesign, solve_logistic
 from peermoe.model.builtin.spec import GENERAL_EXPERT
+from peermoe.model.builtin.two_note_rule import select_terms
 from peermoe.model.protocol import Tensors, Vector
 
 BUCKET_COUNT: Final = 32768
 _ROUTED_NAME: Final = "routed_terms"
 TENSOR_NAMES: Final = (_ROUTED_NAME, "terms")
+OWN_TERMS: Final = "own_terms"
 # In a larger network, some clinic has two notes with nearly every useful term.
 _MAX_NETWORK_NOTE_COUNT: Final = 10_000
 _SINGLE_PRECISION: Final = np.float32(1.0)
@@ -35,6 +37,18 @@ def _create_design(name: str, terms: HashRows, routes: Indices, label_count: int
         columns = (columns + np.repeat(routes * _ROUTE_STRIDE, terms.lengths)) % BUCKET_COUNT
     design = SparseDesign(columns, terms.offsets, BUCKET_COUNT)
     return BlockDesign([(design, get_label_basis(label_count)[:, :1])])
+
+
+def list_own_terms(terms: HashRows) -> Vector:
+    """Return the sorted keys of the terms of a fit. A key has the 24 bits that a float32 holds exactly."""
+    return np.unique(terms.hashes >> 8).astype(np.float32)
+
+
+def select_own_terms(terms: HashRows, own_terms: Vector) -> HashRows:
+    """Return those of `terms` that have a key in `own_terms`, and the bias."""
+    keys = (terms.hashes >> 8).astype(np.float32)
+    is_own = own_terms.take(own_terms.searchsorted(keys), mode="clip") == keys
+    return select_terms(terms, is_own | (terms.hashes == 0))
 
 
 def is_applicable(shared: Tensors) -> bool:
@@ -67,3 +81,13 @@ def apply_weights(terms: HashRows, routes: Indices, logits: Vector, weights: Ten
     for name, values in sorted(weights.items()):
         logits = logits + _create_design(name, terms, routes, len(logits)).multiply_weights(values)
     return logits
+
+
+def apply_own_weights(
+    terms: HashRows, routes: Indices, logits: Vector, weights: Tensors, own_terms: Vector
+) -> Vector:
+    """Add the weights of those of the network's untrained `terms` that the clinic has fitted."""
+    bias = HashRows(np.zeros(len(routes), np.uint32), np.arange(len(routes) + 1))
+    zeros = np.zeros_like(logits)
+    own_logits = apply_weights(select_own_terms(terms, own_terms), routes, zeros, weights)
+    return logits + (own_logits - apply_weights(bias, routes, zeros, weights))

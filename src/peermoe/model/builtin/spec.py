@@ -16,8 +16,8 @@ GENERAL_EXPERT: Final = 0
 INITIAL_SCALE: Final = 2.0**-12
 # The thresholds of each numeric column.
 QUANTILES: Final = (0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 0.95, 0.98)
-# A shared tensor with 16 bits in each element, by generation and part. A network from before 0.5.0 lacks it.
-KNOWN_WORDS, KNOWN_WORDS_SHAPE = "known_words", (2, 4, 240)
+# A shared tensor with 24 bits in each element, by generation and part. A network from before 0.5.0 lacks it.
+KNOWN_WORDS, KNOWN_WORDS_SHAPE = "known_words", (2, 6, 160)
 
 _DEFAULT_EXPERT_BUCKET_COUNT: Final = 3072
 # Larger experts share a table of term frequencies of this size, which keeps the shared parts small.
@@ -29,6 +29,7 @@ _GATE_DIMENSION: Final = 24
 
 Count = Annotated[int, msgspec.Meta(ge=1, le=65536)]
 Positive = Annotated[float, msgspec.Meta(gt=0)]
+Revision = Literal[1, 2]
 
 
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -66,6 +67,11 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     personalise: bool = True
     # True in a new network. One of an earlier release stored no value, and must reproduce its promoted fits.
     personalise_topics: bool = False
+    # 2 in a new network: the text's vital signs have the terms of columns, and untrained terms no weight.
+    revision: Revision = 1
+
+
+NEW_NETWORK_OPTIONS: Final = {"personalise_topics": True, "revision": 2}
 
 
 OptionsT = TypeVar("OptionsT", bound=msgspec.Struct)
@@ -122,7 +128,7 @@ def create_spec(
     """`expert_bytes` is the float32 size of one expert. By default it grows with the label count."""
     if len(labels) < 2 or len(set(labels)) != len(labels):
         raise InputError(f"labels must be at least two distinct values, got {list(labels)}")
-    parsed = parse_options({"personalise_topics": True, **(options or {})}, Options)
+    parsed = parse_options({**NEW_NETWORK_OPTIONS, **(options or {})}, Options)
     bucket_count = _compute_bucket_count(len(labels), expert_bytes)
     return ModelSpec(
         name=MODEL_NAME,

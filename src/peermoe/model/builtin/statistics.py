@@ -5,12 +5,12 @@ from typing import Final
 import numpy as np
 
 from peermoe.model.builtin import column_statistics, gate, known_words, layers
-from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.label_order import sum_label_associations
 from peermoe.model.builtin.notes import Notes
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import KNOWN_WORDS, Options
+from peermoe.model.builtin.trained_terms import select_marked_terms
 from peermoe.model.builtin.two_note_rule import find_repeated_terms, select_terms
 from peermoe.model.protocol import Shapes, Tensors, Vector
 
@@ -83,11 +83,9 @@ def build_update(
     if "linear" in shapes:
         tensors["linear"] = delta
     if KNOWN_WORDS in shapes:
-        positions = notes.features.words.locate_rows(rows)[0][is_word_shared]
-        is_frequent = FamiliarityTest(shared, options).find_frequent_words(
-            notes.features.word_terms[positions]
-        )
-        tensors[KNOWN_WORDS] = known_words.mark_words(words.hashes[is_frequent], shared)
+        features = notes.features.select_rows(rows)
+        marked = select_marked_terms(terms.hashes, features, routed.terms.select_rows(rows), options)
+        tensors[KNOWN_WORDS] = known_words.mark_terms(marked, shared)
     if "word_vectors" in shapes:
         phrases = HashRows(
             notes.features.is_phrase_start.cumsum(dtype=np.uint32), notes.features.words.offsets

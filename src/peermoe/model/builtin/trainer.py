@@ -10,12 +10,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.columns import Note, join_words
+from peermoe.columns.note_filter import TEXT_FIELD
 from peermoe.columns.record import INCOMPATIBLE_UNIT, UNTRAINED_VALUE
 from peermoe.errors import InputError
+from peermoe.model.acuity import count_acuities
 from peermoe.model.basis import Basis
-from peermoe.model.builtin import gate, layers, personal, personal_terms, selection
+from peermoe.model.builtin import (
+    gate,
+    implicit_cells,
+    layers,
+    monotonicity,
+    personal,
+    personal_terms,
+    selection,
+)
 from peermoe.model.builtin.familiarity import FamiliarityTest
-from peermoe.model.builtin.features import FeatureCache, Indices, extract_other_readings
+from peermoe.model.builtin.features import (
+    FeatureCache,
+    HashRows,
+    Indices,
+    ParsedFeatures,
+    extract_other_readings,
+)
 from peermoe.model.builtin.label_order import (
     compute_scaled_basis,
     is_ordered,
@@ -33,6 +49,7 @@ from peermoe.model.builtin.statistics import (
     detect_uninformative_labels,
     measure_calibration,
 )
+from peermoe.model.builtin.trained_terms import remove_untrained_sentences
 from peermoe.model.deltas import find_bases
 from peermoe.model.factors import Coordinates
 from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
@@ -84,6 +101,8 @@ class BuiltinTrainer(SamplingTrainer):
         self._clinic = clinic
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
         self._term_weights: Tensors = {}
+        self._own_terms: Vector | None = None
+        self._acuity_count = count_acuities(spec.labels) if spec.list_urgent_indices() else 0
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         # They are exported with the personal parts, for a trainer that has no notes to derive them from.
         self._local_columns: Mapping[str, LocalColumn] = {}
@@ -194,9 +213,11 @@ class BuiltinTrainer(SamplingTrainer):
     def _fit_personal_weights(self, rows: Indices, logits: Vector, shared: Tensors, is_sample: bool) -> None:
         # In a sample of the notes, a repeated term can look like a single note's.
         if is_sample or not personal_terms.is_applicable(shared):
-            self._term_weights = {}
+            self._term_weights, self._own_terms = {}, None
         else:
             routed = self._notes.get_routed(shared)
+            if self._options.revision > 1:
+                self._own_terms = personal_terms.list_own_terms(routed.terms.select_rows(rows))
             self._term_weights = personal_terms.fit_weights(
                 routed.terms.select_rows(rows),
                 routed.routes[rows],
@@ -206,7 +227,13 @@ class BuiltinTrainer(SamplingTrainer):
             )
 
     def _apply_personal_weights(self, batch: RoutedNotes, logits: Vector) -> Vector:
-        return personal_terms.apply_weights(batch.terms, batch.routes, logits, self._term_weights)
+        logits = personal_terms.apply_weights(batch.terms, batch.routes, logits, self._term_weights)
+        assert isinstance(batch.features, ParsedFeatures)
+        if self._own_terms is None or not (terms := batch.features.untrained_terms):
+            return logits
+        return personal_terms.apply_own_weights(
+            terms, batch.routes, logits, self._term_weights, self._own_terms
+        )
 
     def compute_signatures(self, shared: Tensors, load_expert: ExpertLoader) -> dict[int, Signature]:
         """Residuals leave out the routed experts, so that they are comparable between cohorts.
@@ -255,8 +282,8 @@ class BuiltinTrainer(SamplingTrainer):
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
         batch = compute_once(texts, self._options, lambda: Texts(texts, self._columns, self._options))
-        routed = batch.route_notes(shared, self._update_local_columns(shared))
-        if not (self._columns[1:] and (familiarity := self._get_familiarity(shared))):
+        routed = self._route_request(batch, shared)
+        if not (familiarity := self._get_familiarity(shared)):
             return routed
         ignored = dict(routed.ignored_cells)
         untrained_cells = {
@@ -271,7 +298,39 @@ class BuiltinTrainer(SamplingTrainer):
             for cell in () if isinstance(note, str) else note.cells:
                 if cell in untrained_cells and (cell.column, INCOMPATIBLE_UNIT) not in ignored.get(row, ()):
                     ignored[row] = [*ignored.get(row, ()), (cell.column, untrained_cells[cell])]
+        entry = self._columns[0].name if self._columns else TEXT_FIELD, UNTRAINED_VALUE
+        for row in implicit_cells.find_untrained_rows(
+            texts, familiarity, self._options, bool(self._acuity_count)
+        ):
+            ignored[row] = [*ignored.get(row, ()), entry]
         return replace(routed, ignored_cells=ignored)
+
+    def _route_request(self, batch: Texts, shared: Tensors) -> RoutedNotes:
+        local_columns, features = self._update_local_columns(shared), batch.features
+        if self._options.revision == 1:
+            return batch.route_notes(shared, local_columns)
+        assert isinstance(features, ParsedFeatures)
+        if familiarity := self._get_familiarity(shared):
+            features = familiarity.trained_terms.select_features(features)
+        paths = batch.measurements.list_paths(shared, local_columns) if self._acuity_count else None
+        return replace(batch.route_notes(shared, local_columns, features), paths=paths)
+
+    def list_encoder_texts(self, batch: RoutedNotes, notes: Sequence[Note], shared: Tensors) -> list[str]:
+        """Return what an encoder reads of the `notes` of `batch`."""
+        texts, features = list(map(join_words, notes)), batch.features
+        assert isinstance(features, ParsedFeatures)
+        if features.untrained_terms and (familiarity := self._get_familiarity(shared)):
+            for row, words in familiarity.trained_terms.list_dropped_words(features).items():
+                texts[row] = remove_untrained_sentences(texts[row], words)
+        return texts
+
+    def compute_monotonic_correction(
+        self, batch: RoutedNotes, compute_term_logits: Callable[[HashRows, Indices], Vector]
+    ) -> Vector:
+        shape = len(self._spec.labels), batch.terms.row_count
+        if not batch.paths:
+            return np.zeros(shape, np.float32)
+        return monotonicity.compute_correction(batch.paths, shape, self._acuity_count, compute_term_logits)
 
     def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:
         if self._notes.count:
@@ -284,6 +343,16 @@ class BuiltinTrainer(SamplingTrainer):
             return np.zeros((0, len(self._spec.labels)), np.float32)
         logits = self._compute_batch_logits(batch, shared, experts.__getitem__).sum(axis=0)
         logits = self._apply_personal_weights(batch, logits)
+
+        def compute_term_logits(terms: HashRows, rows: Indices) -> Vector:
+            routes = batch.routes[rows]
+            second_routes = None if batch.second_routes is None else batch.second_routes[rows]
+            layer_logits = layers.compute_layer_logits(
+                terms, routes, shared, experts.__getitem__, second_routes
+            )
+            return personal_terms.apply_weights(terms, routes, layer_logits.sum(axis=0), self._term_weights)
+
+        logits = logits + self.compute_monotonic_correction(batch, compute_term_logits)
         return compute_probabilities(personal.apply_offsets(logits, batch.routes, self._offsets)).T
 
     def find_abstain_reasons(
@@ -294,7 +363,7 @@ class BuiltinTrainer(SamplingTrainer):
             return []
         # Every row has the bias term. Measurements without any text are a basis for an answer.
         is_measured, has_words = batch.is_measured, batch.features.words.lengths > 1
-        is_empty = (batch.features.terms.lengths == 1) & ~is_measured
+        is_empty = (batch.features.terms.lengths == 1) & ~(is_measured | has_words)
         if familiarity := self._get_familiarity(shared):
             is_filtered = self._spec.vocabulary.is_closed if self._spec.vocabulary else True
             is_unfamiliar = familiarity.detect_unfamiliar_texts(batch.features, is_filtered)
@@ -335,7 +404,7 @@ class BuiltinTrainer(SamplingTrainer):
         if not features:
             return []
         notes = Texts([texts[reading.row] for reading in readings], self._columns, self._options, features)
-        routed = notes.route_notes(shared, self._update_local_columns(shared))
+        routed = self._route_request(notes, shared)
         probabilities = (
             predict_readings(routed, readings)
             if predict_readings
@@ -364,7 +433,8 @@ class BuiltinTrainer(SamplingTrainer):
 
     def export_personal(self) -> Tensors:
         columns = _encode_columns(self._local_columns)
-        return {"offsets": self._offsets, **self._term_weights, **columns}
+        own_terms = {} if self._own_terms is None else {personal_terms.OWN_TERMS: self._own_terms}
+        return {"offsets": self._offsets, **self._term_weights, **own_terms, **columns}
 
     def import_personal(self, tensors: Tensors) -> None:
         shapes, columns = {}, {}
@@ -372,13 +442,15 @@ class BuiltinTrainer(SamplingTrainer):
             if name.startswith(_COLUMN_PREFIX):
                 unit, _, column = name.removeprefix(_COLUMN_PREFIX).partition("\n")
                 columns[column] = LocalColumn(unit, bool(tensor.any()))
-            else:
+            elif name != personal_terms.OWN_TERMS or tensor.ndim != 1 or not tensor.size:
                 shapes[name] = tensor.shape
         term_shapes = dict.fromkeys(personal_terms.TENSOR_NAMES, (personal_terms.BUCKET_COUNT,))
         expected = {"offsets": self._offsets.shape, **term_shapes}
         if not shapes.items() <= expected.items():
             raise InputError(f"the personal tensors are {shapes}, expected a subset of {expected}")
         self._local_columns = columns
+        own_terms = tensors.get(personal_terms.OWN_TERMS)
+        self._own_terms = None if own_terms is None else np.array(own_terms, np.float32)
         self._offsets = np.array(tensors.get("offsets", np.zeros_like(self._offsets)), np.float32)
         self._term_weights = {
             name: np.array(tensors[name], np.float32) for name in term_shapes if name in tensors
@@ -390,7 +462,9 @@ class BuiltinTrainer(SamplingTrainer):
         self, routed: RoutedNotes, readings: Sequence[Reading], batch: RoutedNotes, shared: Tensors
     ) -> RoutedNotes:
         """Complete `routed`, which has the terms of other `readings` of `batch`, without a further expert."""
-        return routed
+        rows = [reading.row for reading in readings]
+        second_routes = None if batch.second_routes is None else batch.second_routes[rows]
+        return replace(routed, routes=batch.routes[rows], second_routes=second_routes)
 
     def _compute_batch_logits(self, batch: RoutedNotes, shared: Tensors, load_expert: ExpertLoader) -> Vector:
         """Return each layer's logits, of shape (3, labels, notes)."""

@@ -22,6 +22,7 @@ from peermoe.model.protocol import SHARED, ModelSpec, Tensors, Trainer, Vector
 
 class NeuralModel:
     reads_records = True
+    reads_implicit_cells = True
 
     def __init__(
         self,

@@ -38,16 +38,22 @@ class EmbeddedNotes(RoutedNotes):
 
 def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Tensors) -> EmbeddedNotes:
     inputs = gate.compute_inputs(embeddings, shared)
-    routes = gate.route_notes(routed.features.words, embeddings, shared)
+    routes = gate.route_notes(routed.features.get_gate_words(), embeddings, shared)
     return EmbeddedNotes(
-        routed.features, routed.is_measured, routed.ignored_cells, routed.terms, routes, inputs
+        routed.features,
+        routed.is_measured,
+        routed.ignored_cells,
+        routed.terms,
+        routes,
+        inputs,
+        paths=routed.paths,
     )
 
 
 def remove_first_phrase(note: Note) -> Note:
     if isinstance(note, str):
         return _FIRST_PHRASE_PATTERN.sub("", note)
-    return Record(_FIRST_PHRASE_PATTERN.sub("", note.text), note.cells)
+    return Record(_FIRST_PHRASE_PATTERN.sub("", note.text), note.cells, note.implicit_cells)
 
 
 class _DenseLogits(NamedTuple):

@@ -47,7 +47,7 @@ def create_spec(
 ) -> ModelSpec:
     """Needs the encoder, to pin its digest and to measure its dimension."""
     expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
-    defaults = {"shared_initial_codes": True, "personalise_topics": True, "routed_experts_per_round": 8}
+    defaults = {**builtin.NEW_NETWORK_OPTIONS, "shared_initial_codes": True, "routed_experts_per_round": 8}
     parsed = builtin.parse_options({**defaults, **(options or {})}, Options)
     if "routed_precision" not in (options or {}):
         # With many labels, a routed linear layer memorises which of them its few notes had, and then

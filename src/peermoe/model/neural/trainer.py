@@ -129,8 +129,9 @@ class NeuralTrainer(BuiltinTrainer):
         return SharedUpdate(tensors, update.example_count, update.scalars)
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedNotes:
-        embeddings = self._embedder.embed_requests(list(map(join_words, texts)))
-        return route_embedded_notes(super().route_texts(texts, shared), embeddings, shared)
+        routed = super().route_texts(texts, shared)
+        embeddings = self._embedder.embed_requests(self.list_encoder_texts(routed, texts, shared))
+        return route_embedded_notes(routed, embeddings, shared)
 
     def export_personal(self) -> Tensors:
         return {**super().export_personal(), **({} if self._head is None else {"head": self._head})}

@@ -4,13 +4,13 @@ from typing import Final
 
 import numpy as np
 
-from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.features import HashRows, Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.protocol import ExpertLoader, Tensors, Vector
 from peermoe.model.transformer import initial_head
 from peermoe.model.transformer.cohort import list_common_experts
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, TERM_WEIGHTS
-from peermoe.model.transformer.terms import TermDesign
+from peermoe.model.transformer.terms import TermDesign, create_cell_design
 from peermoe.model.transformer.weights import Expert
 
 # Both models are fitted to the labels alone, and so make different errors.
@@ -21,6 +21,11 @@ def _get_term_weights(shared: Tensors, general: Expert) -> Vector:
     """A private network trains them as a shared part."""
     weights: Vector = (shared if TERM_WEIGHTS in shared else general)[TERM_WEIGHTS]
     return weights
+
+
+def compute_cell_logits(terms: HashRows, shared: Tensors, general: Expert) -> Vector:
+    """Return what rows of cells' terms add to the logits. Both models read them, so they count in full."""
+    return create_cell_design(terms, shared).multiply_weights(_get_term_weights(shared, general))
 
 
 def compose_encoder_head(design: TermDesign, shared: Tensors, general: Expert) -> tuple[Vector, Vector]:

@@ -56,7 +56,7 @@ def create_spec(
     if expert_bytes > _MAX_EXPERT_BYTES:
         raise InputError(f"the expert size must be at most {_MAX_EXPERT_BYTES} bytes, got {expert_bytes}")
     label_count, is_blend = len(labels), len(labels) <= _MAX_BLEND_LABEL_COUNT and not privacy
-    parsed = parse_options({**(_BLEND_DEFAULTS if is_blend else {}), **(options or {})})
+    parsed = parse_options({"revision": 2, **(_BLEND_DEFAULTS if is_blend else {}), **(options or {})})
     spec = builtin.create_spec(labels, _BUILTIN_EXPERT_BYTES if is_blend else None, seed, None, columns)
     files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
     source = parsed.encoder if files.revision else str(files.directory.resolve())
@@ -99,6 +99,7 @@ def create_spec(
 
 class TransformerModel:
     reads_records = True
+    reads_implicit_cells = True
 
     def __init__(
         self, spec: ModelSpec, encoder_directory: Path | None = None, has_encoder: bool = True

@@ -38,10 +38,14 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     personalise: bool = True
     # Applies only to training, on processors with bfloat16 instructions.
     bfloat16: bool = True
+    # 2 in a new network; see the built-in model's option.
+    revision: builtin.Revision = 1
 
     def create_input_options(self) -> builtin.Options:
         """Return the options of the parts that all shipped models share: terms, columns and the gate."""
-        return builtin.Options(min_note_count=self.min_note_count, personalise=self.personalise)
+        return builtin.Options(
+            min_note_count=self.min_note_count, personalise=self.personalise, revision=self.revision
+        )
 
 
 def parse_options(values: dict[str, object]) -> Options:

@@ -68,6 +68,17 @@ def create_design(notes: RoutedNotes, rows: Indices, shared: Tensors) -> TermDes
     return TermDesign(terms, buckets, values.astype(np.float32), is_column_term, bucket_count)
 
 
+def create_cell_design(terms: HashRows, shared: Tensors) -> TermDesign:
+    """`terms` are only those of cells."""
+    bucket_count, values = (
+        len(shared["expert_frequencies"]),
+        np.full(len(terms.hashes), _COLUMN_VALUE, np.float32),
+    )
+    return TermDesign(
+        terms, create_expert_design(terms, bucket_count).columns, values, values > 0, bucket_count
+    )
+
+
 def compute_term_delta(design: TermDesign, labels: Indices, weights: Vector, shared: Tensors) -> Vector:
     """Return one clinic's proximal step. Only terms of at least two of its notes are fitted."""
     prior = _PRIOR_PRECISION / max(float(shared["note_counts"][GENERAL_EXPERT]), len(labels))

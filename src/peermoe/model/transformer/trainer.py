@@ -394,11 +394,9 @@ class TransformerTrainer(SamplingTrainer):
     # Prediction
 
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
-        return TransformerBatch(
-            self._builtin.route_texts(texts, shared),
-            list(map(join_words, texts)),
-            list_common_experts(shared),
-        )
+        routed = self._builtin.route_texts(texts, shared)
+        encoder_texts = self._builtin.list_encoder_texts(routed, texts, shared)
+        return TransformerBatch(routed, encoder_texts, list_common_experts(shared))
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, TransformerBatch)
@@ -419,6 +417,9 @@ class TransformerTrainer(SamplingTrainer):
         encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
         probabilities = np.empty((2, len(routes), len(self._spec.labels)), np.float32)
         order = np.argsort(list(map(len, batch.texts)), kind="stable")
+        correction = self._builtin.compute_monotonic_correction(
+            batch.routed, lambda terms, _: forward.compute_cell_logits(terms, shared, experts[GENERAL_EXPERT])
+        )
         for start in range(0, len(order), _PREDICTION_STEP_LENGTH):
             rows = order[start : start + _PREDICTION_STEP_LENGTH]
             windows = encoder.tokenize_texts([batch.texts[row] for row in rows])
@@ -426,7 +427,7 @@ class TransformerTrainer(SamplingTrainer):
             features -= shared[initial_head.FEATURE_MEAN]
             design = create_design(batch.routed, rows, shared)
             logits = forward.compute_logits(features, design, routes[rows], shared, experts.__getitem__)
-            logits = parts.correct_logits(logits, features, routes[rows])
+            logits = parts.correct_logits(logits, features, routes[rows]) + correction[:, rows]
             by_terms = forward.replace_encoder_logits(
                 logits, features, design, shared, experts[GENERAL_EXPERT]
             )

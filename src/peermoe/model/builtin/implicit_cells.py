@@ -1,0 +1,54 @@
+"""Terms for the vital signs and codes of the free text. A value has one for each level that it has passed."""
+
+import functools
+import re
+import zlib
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+from peermoe.columns import Cell, Note
+from peermoe.columns.cells import count_abnormal_levels, is_critical_cell
+from peermoe.columns.vital_signs import list_passed_levels
+from peermoe.model.builtin.familiarity import FamiliarityTest
+from peermoe.model.builtin.features import extract_features
+from peermoe.model.builtin.spec import Options
+
+# Among the last terms of a number, which are its bins from the finest to the coarsest.
+_MIDDLE_BIN_INDEX: Final = -2
+
+
+@functools.lru_cache(maxsize=4096)
+def list_implicit_terms(cell: Cell) -> tuple[int, ...]:
+    keys = cell.codes or [f"{level:g}" for level in list_passed_levels(cell)]
+    # Hash 0 is the bias.
+    return tuple(zlib.crc32(f"{cell.column} {key}".encode()) or 1 for key in keys)
+
+
+def find_untrained_rows(
+    notes: Sequence[Note], familiarity: FamiliarityTest, options: Options, is_acuity: bool
+) -> Iterator[int]:
+    """Yield the row of each note with an untrained code, or such a value that alone may make it urgent."""
+
+    @functools.cache
+    def is_untrained(cell: Cell, text: str) -> bool:
+        if not (cell.codes or (is_acuity and (is_critical_cell(cell) or count_abnormal_levels(cell) > 1))):
+            return False
+        if options.revision == 1:
+            return familiarity.is_rare_measurement(_list_binned_terms(cell, text, options), is_marked=False)
+        return familiarity.is_rare_measurement(list_implicit_terms(cell))
+
+    for row, note in enumerate(notes):
+        if not isinstance(note, str) and any(
+            is_untrained(cell, note.text * (options.revision == 1)) for cell in note.implicit_cells
+        ):
+            yield row
+
+
+def _list_binned_terms(cell: Cell, text: str, options: Options) -> list[int]:
+    """Return a term by which a model of revision 1 reads the value of `cell` in `text`, or none."""
+    number = re.search(r"\d+(?:\.\d+)?", cell.text)
+    match = number and re.search(
+        rf"(?:[^\W\d]\w{{0,20}}\W{{0,8}})?(?<![\d.]){re.escape(number[0])}(?!\d)", text
+    )
+    hashes = extract_features([match[0]], options).terms.hashes.tolist() if match else []
+    return hashes[_MIDDLE_BIN_INDEX:][:1]

@@ -1,0 +1,134 @@
+"""Tells the terms that the network has trained from those that only collide with them."""
+
+import functools
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence, Set
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermoe.model.builtin.features import (
+    Features,
+    Hashes,
+    HashRows,
+    ParsedFeatures,
+    combine_hashes,
+    hash_words,
+)
+from peermoe.model.builtin.known_words import KnownTerms
+from peermoe.model.builtin.spec import Options
+from peermoe.model.builtin.two_note_rule import select_terms
+from peermoe.model.protocol import Tensors, Vector
+from peermoe.text.derivation import is_rare_word
+from peermoe.text.negation import NEGATED
+from peermoe.text.vital_functions import SUBJECT_WORDS, find_doubtful_statements
+from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, is_possible_finding
+
+# A new term takes as many updates as the filter has parts. A frequent one needs only these newest parts.
+_RECENT_PART_COUNT: Final = 3
+_SENTENCE_PATTERN: Final = re.compile(r"(?:[^.;|?!]|\.(?=\d))+[.;|?!]*")
+
+
+@functools.cache
+def _hash_subject_stems(options: Options) -> Hashes:
+    return np.unique(hash_words(sorted(SUBJECT_WORDS), options)[1])
+
+
+def select_marked_terms(
+    repeated_terms: Hashes, features: Features, terms: HashRows, options: Options
+) -> Hashes:
+    """Return those of `repeated_terms` that enter the filter. `terms` adds the cells' to `features`."""
+    words, stems = features.word_terms.T
+    is_subject = np.isin(stems, _hash_subject_stems(options))
+    bigrams = combine_hashes(stems[:-1], stems[1:])[is_subject[:-1] | is_subject[1:]]
+    positions = np.arange(len(terms.hashes)) - terms.offsets[:-1].repeat(terms.lengths)
+    cell_terms = terms.hashes[positions >= features.terms.lengths.repeat(terms.lengths)]
+    return np.intersect1d(repeated_terms, np.concatenate([words, stems, bigrams, cell_terms]))
+
+
+class TrainedTerms:
+    """Under one shared version. `estimate_frequencies` returns an upper bound for each term."""
+
+    def __init__(
+        self,
+        shared: Tensors,
+        options: Options,
+        estimate_frequencies: Callable[[Hashes], Vector],
+        zero_frequency: float,
+        collision_frequency: float,
+    ) -> None:
+        self._options, self._estimate_frequencies = options, estimate_frequencies
+        self.filter = KnownTerms(shared)
+        self._zero_frequency, self._collision_frequency = zero_frequency, collision_frequency
+
+    def confirm_terms(self, terms: Hashes, min_frequency: float = 0) -> NDArray[np.bool_]:
+        """Return whether each term is trained. It must be of a kind that `select_marked_terms` returns."""
+        frequencies = self._estimate_frequencies(terms)
+        is_frequent = frequencies > self._collision_frequency
+        is_marked = self.filter.confirm_terms(terms) | (
+            is_frequent & self.filter.confirm_terms(terms, _RECENT_PART_COUNT)
+        )
+        return is_marked & (frequencies > max(self._zero_frequency, min_frequency))
+
+    def select_features(self, features: ParsedFeatures) -> ParsedFeatures:
+        """Return `features` with only the trained terms, and only the trained words for the gate."""
+        sources, hashes = features.term_sources, features.terms.hashes
+        is_trained = (self.confirm_terms(sources) | (sources == 0)).all(axis=1)
+        is_trained &= self._estimate_frequencies(hashes) > self._zero_frequency
+        is_trained_word = self.confirm_terms(features.word_terms).all(axis=1) | (features.words.hashes == 0)
+        return replace(
+            features,
+            terms=select_terms(features.terms, is_trained | (hashes == 0)),
+            gate_words=select_terms(features.words, is_trained_word),
+            untrained_terms=select_terms(features.terms, ~is_trained | (hashes == 0)),
+        )
+
+    def find_dropped_words(self, features: Features) -> NDArray[np.bool_]:
+        """Return whether neither the term nor the stem of each word is trained."""
+        return np.asarray(~self.confirm_terms(features.word_terms).any(axis=1))
+
+    def list_dropped_words(self, features: ParsedFeatures) -> dict[int, list[str]]:
+        """Return each row's dropped words, but no denied ones."""
+        rows = defaultdict[int, list[str]](list)
+        for row, word in features.list_words(
+            self.find_dropped_words(features) & (features.polarities != NEGATED)
+        ):
+            if word not in FUNCTION_WORDS and len(word) > 1:
+                rows[row].append(word)
+        return rows
+
+    def find_untrained_statements(
+        self, features: ParsedFeatures, min_frequency: float
+    ) -> Iterator[tuple[int, str]]:
+        """Yield the row and the spelling of each untrained statement about a vital function."""
+        start = 0
+        for row, text in enumerate(features.texts):
+            for indices in find_doubtful_statements(text.tokens, text.polarities):
+                positions = features.token_indices.searchsorted(start + np.array(indices))
+                words, stems = features.word_terms[positions].T
+                is_subject = np.isin(stems, _hash_subject_stems(self._options))
+                bigrams = combine_hashes(stems[:-1], stems[1:])[: len(stems) * self._options.bigrams]
+                is_marked = (is_subject[:-1] | is_subject[1:])[: len(bigrams)]
+                if not (
+                    self.confirm_terms(np.append(words, bigrams[is_marked]), min_frequency).all()
+                    and (self._estimate_frequencies(bigrams) > min_frequency).all()
+                ):
+                    yield row, b" ".join(text.tokens[index] for index in indices).decode(errors="replace")
+            start += len(text.tokens)
+
+
+def remove_untrained_sentences(text: str, dropped_words: Sequence[str]) -> str:
+    """Return `text` for an encoder, which may read a new wording of a finding, but no other new remark."""
+    dropped = set(dropped_words)
+    first, *others = _SENTENCE_PATTERN.findall(text) or [text]
+    kept = [sentence for sentence in others if not _is_untrained_remark(sentence, dropped)]
+    return text if len(kept) == len(others) else "".join([first, *kept])
+
+
+def _is_untrained_remark(sentence: str, dropped_words: Set[str]) -> bool:
+    words = {word for word in WORD_PATTERN.findall(sentence.casefold()) if len(word) > 1} - FUNCTION_WORDS
+    is_finding = any(is_possible_finding(word) or is_rare_word(word) for word in words)
+    return bool(words) and words <= dropped_words and not is_finding
