@@ -9,7 +9,7 @@ import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import NamedTuple
 from urllib.parse import urlencode, urljoin, urlsplit
@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
+from peermoe.data.unit_conflicts import find_unit_conflict
 from peermoe.model.protocol import Tensors
 from peermoe.protocol.answers import (
     Channel,
@@ -33,8 +34,14 @@ _FIRST_RETRY_S, _MAX_RETRY_EXPONENT = 0.05, 5
 _TEMPORARY_STATUSES = (408, 502, 503, 504)
 # The key of the channel `approved` in `Client.min_versions`. All of its experts have one version.
 _APPROVED_KEY = "approved"
+# `serve` and a storage peer lack some requests.
+_MISSING_REQUEST_CODES = ("not_found", "storage_peer")
+# These refusals concern one node, and last.
+_NODE_CODES = ("not_promoted", "approved_only", "ambiguous_unit", *_MISSING_REQUEST_CODES)
 
 _Answer = tuple[bytes, http.client.HTTPMessage]
+# Receives a node's index and its answer, and raises ApiError to reject that.
+_AnswerCheck = Callable[[int, bytes], None]
 
 
 class ApiError(Exception):
@@ -52,6 +59,10 @@ class _RedirectError(ApiError):
     def __init__(self, message: str, query: str) -> None:
         super().__init__(http.client.PRECONDITION_REQUIRED, "refused_earlier", message)
         self.query = query
+
+
+class _AnswerUnits(msgspec.Struct):
+    units: dict[str, str] = {}
 
 
 class ExpertWeights(NamedTuple):
@@ -112,6 +123,8 @@ class Client:
         self._min_versions = dict(min_versions or {})
         self._lock = threading.Lock()
         self._node_index = 0
+        # Those of the first node's last answer. A failover must not change what a number means.
+        self._units: Mapping[str, str] = {}
 
     @property
     def min_versions(self) -> dict[str, int]:
@@ -120,10 +133,10 @@ class Client:
             return dict(self._min_versions)
 
     def predict_texts(self, texts: Sequence[str]) -> list[Prediction]:
-        return self._predict_notes({"texts": texts})
+        return self._predict_notes("texts", texts)
 
     def predict_records(self, records: Sequence[Mapping[str, object]]) -> list[Prediction]:
-        return self._predict_notes({"records": records})
+        return self._predict_notes("records", records)
 
     def get_expert(self, expert: ExpertName) -> ServedExpert:
         content, _ = self._send_request(self._format_read_path(expert, ""))
@@ -146,7 +159,18 @@ class Client:
         content, _ = self._send_request(path, safetensors.numpy.save(tensors), "application/octet-stream")
         return msgspec.json.decode(content, type=SavedContribution)
 
-    def _predict_notes(self, notes: dict[str, object]) -> list[Prediction]:
+    def _predict_notes(self, key: str, notes: Sequence[str | Mapping[str, object]]) -> list[Prediction]:
+        def check_units(index: int, content: bytes) -> None:
+            units = msgspec.json.decode(content, type=_AnswerUnits).units
+            if index == 0:
+                self._units = units
+            elif column := find_unit_conflict(notes, units, self._units):
+                message = (
+                    f"{self._urls[index].geturl()} reads {column!r} in {units[column]!r}, and the first node "
+                    "may not; send each value of that column with its unit"
+                )
+                raise ApiError(http.client.CONFLICT, "ambiguous_unit", message)
+
         channel, min_versions = self._channel, self.min_versions
         approved_version = min_versions.pop(_APPROVED_KEY, 0)
         if channel == "approved" or (channel is None and approved_version):
@@ -156,8 +180,9 @@ class Client:
             "min_versions": min_versions,
             "min_versions_channel": channel or "latest",
         }
-        body = msgspec.json.encode(notes | fields)
-        answer = msgspec.json.decode(self._send_request("/v1/predict", body)[0], type=Predictions)
+        body = msgspec.json.encode({key: notes, **fields})
+        content, _ = self._send_request("/v1/predict", body, check_answer=check_units)
+        answer = msgspec.json.decode(content, type=Predictions)
         if answer.channel == "approved":
             self._update_min_versions([(_APPROVED_KEY, answer.shared_version)])
             return answer.predictions
@@ -176,19 +201,29 @@ class Client:
                 self._min_versions[str(expert)] = max(version, self._min_versions.get(str(expert), 0))
 
     def _send_request(
-        self, path: str, body: bytes | None = None, media_type: str = "application/json"
+        self,
+        path: str,
+        body: bytes | None = None,
+        media_type: str = "application/json",
+        check_answer: _AnswerCheck | None = None,
     ) -> _Answer:
         deadline = time.monotonic() + self._timeout_s
         while True:
             # A redirect ends the other attempts, whose 409 would not end the redirected request.
             with closing(_Attempts()) as attempts:
                 try:
-                    return self._try_nodes(path, body, media_type, deadline, attempts)
+                    return self._try_nodes(path, body, media_type, deadline, attempts, check_answer)
                 except _RedirectError as redirect:
                     path = urljoin(path, redirect.query)
 
     def _try_nodes(
-        self, path: str, body: bytes | None, media_type: str, deadline: float, attempts: _Attempts
+        self,
+        path: str,
+        body: bytes | None,
+        media_type: str,
+        deadline: float,
+        attempts: _Attempts,
+        check_answer: _AnswerCheck | None,
     ) -> _Answer:
         """Ask the next node after a failure, or in addition once one has used its share of the timeout."""
         node_count = len(self._urls)
@@ -196,7 +231,10 @@ class Client:
 
         def run_attempt(index: int) -> None:
             try:
-                outcomes.put((index, self._call_node(index, path, body, media_type, deadline, attempts)))
+                answer = self._call_node(index, path, body, media_type, deadline, attempts)
+                if check_answer:
+                    check_answer(index, answer[0])
+                outcomes.put((index, answer))
             except Exception as error:
                 outcomes.put((index, error))
 
@@ -216,9 +254,8 @@ class Client:
             if not isinstance(outcome, Exception):
                 self._node_index = index
                 return outcome
-            # These failures concern one node, and last.
             if isinstance(outcome, ssl.SSLCertVerificationError) or (
-                isinstance(outcome, ApiError) and outcome.code in ("not_promoted", "approved_only")
+                isinstance(outcome, ApiError) and outcome.code in _NODE_CODES
             ):
                 skipped_count += 1
             elif isinstance(outcome, ApiError) and outcome.status in (None, *_TEMPORARY_STATUSES):
@@ -227,7 +264,10 @@ class Client:
                 if isinstance(outcome, _RedirectError):
                     self._node_index = index
                 raise outcome
-            failure, failure_count = outcome, failure_count + 1
+            # The caller can correct an ambiguous unit, and a missing request hides why the others failed.
+            codes = getattr(failure, "code", ""), getattr(outcome, "code", "")
+            is_kept = codes[0] == "ambiguous_unit" or (failure_count and codes[1] in _MISSING_REQUEST_CODES)
+            failure, failure_count = failure if is_kept else outcome, failure_count + 1
             pass_count, offset = divmod(failure_count, node_count)
             delay_s = 0 if offset else _FIRST_RETRY_S * 2 ** min(pass_count - 1, _MAX_RETRY_EXPONENT)
             next_attempt_at = time.monotonic() + delay_s

@@ -6,9 +6,12 @@ import socket
 import ssl
 import threading
 
+import msgspec
 import pytest
 
 from peermoe.client import ApiError, Client, _RedirectError
+from peermoe.columns.declaration import parse_declaration
+from peermoe.data.unit_conflicts import list_input_units
 
 URLS = ["https://first.invalid", "https://second.invalid"]
 ANSWER = b'{"expert": 0, "lineage": 0, "version": 3, "digest": ""}', {}
@@ -113,3 +116,56 @@ def test_stalled_upload_fails_over(status, code):
     client = Client(URLS, "token")
     client._call_node = call_node
     assert client.get_expert(0).version == 3
+
+
+def test_client_returns_from_a_node_that_lacks_the_request():
+    def call_node(index, *_):
+        if index:
+            raise ApiError(404, "not_found", "")
+        return ANSWER
+
+    client = Client(URLS, "token")
+    client._call_node, client._node_index = call_node, 1
+    assert client.get_expert(0).version == 3
+
+
+@pytest.mark.parametrize(
+    ("declaration", "local_unit", "note", "has_first_answered", "is_answered"),
+    [
+        ("glucose:number:mg/dL", "mmol/L", {"Glucose": 5.5}, True, False),
+        ("glucose:number:mg/dL", "mmol/L", "dizzy, blood sugar 5.5", True, False),
+        ("glucose:number:mg/dL", "mmol/L", {"glucose": "5.5 mmol/L"}, True, True),
+        ("glucose:number:mg/dL", "mmol/L", {"glucose": None}, True, True),
+        ("glucose:number:mg/dL", "mg/dL", {"glucose": 99}, True, True),
+        ("glucose:number:mg/dL", "mmol/L", {"glucose": 5.5}, False, False),
+        ("glucose:number:mg/dL", "mg/dL", {"glucose": 450}, False, True),
+        ("troponin:number:ng/L", "ng/mL", {"troponin": 1}, True, False),
+        ("troponin:number:ng/L", "ng/mL", {"troponin": 1}, False, False),
+        ("age:number", "months", {"age": 2}, True, False),
+        ("age:number", "yr", {"age": 2}, True, True),
+        ("age:number", "years", {"age": 2}, False, True),
+        ("temp:number", "F", {"temp": 101}, True, True),
+    ],
+)
+def test_failover_never_changes_the_unit_of_a_number(
+    declaration, local_unit, note, has_first_answered, is_answered
+):
+    column, failed_indices = parse_declaration(declaration), set()
+
+    def call_node(index, *_):
+        if index in failed_indices:
+            raise ssl.SSLCertVerificationError("certificate has expired")
+        units = list_input_units([column if index else column.apply_local_unit(local_unit)])
+        return msgspec.json.encode({"predictions": [], "shared_version": 1, "units": units}), {}
+
+    client = Client(URLS, "token")
+    client._call_node = call_node
+    predict_notes = client.predict_texts if isinstance(note, str) else client.predict_records
+    if has_first_answered:
+        predict_notes([note])
+    failed_indices.add(0)
+    if is_answered:
+        assert predict_notes([note]) == []
+    else:
+        with pytest.raises(ApiError, match="ambiguous_unit"):
+            predict_notes([note])

@@ -38,6 +38,8 @@ class Predictions(msgspec.Struct, frozen=True):
     release: str | None = None
     # Set if the request has `allow_stale`.
     is_stale: bool | None = None
+    # By column, the unit in which this node reads a number that has none.
+    units: dict[str, str] = {}
 
 
 class ServedExpert(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ from functools import partial
 import msgspec
 
 from peermoe.columns import Note, count_characters
+from peermoe.data.unit_conflicts import list_input_units
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError, log_redacted_error
 from peermoe.model.protocol import SHARED
@@ -65,6 +66,8 @@ class Predictor:
         fields: dict[str, object] = {"shared_version": bundle.get_version(SHARED), "channel": bundle.channel}
         if bundle.promotion:
             fields["release"] = bundle.promotion.release
+        if units := list_input_units(bundle.spec.get_columns()):
+            fields["units"] = units
         if is_stale is not None:
             fields["is_stale"] = is_stale
         return [*parts, b"]," + msgspec.json.encode(fields)[1:]]
