@@ -11,6 +11,10 @@ from peermoe.model.aggregation import MIN_TERM_COUNT
 _UNMASKER_POOL_SHARE = 0.1
 
 
+def _may_train(member: Member) -> bool:
+    return member.health is None or (member.health.is_training and member.health.note_count != 0)
+
+
 def choose_sample(
     live: Sequence[Member], round_number: int, size: int, domains: Mapping[str, str]
 ) -> tuple[set[str], dict[str, bytes]]:
@@ -20,7 +24,11 @@ def choose_sample(
     if min(size, len(members)) < MIN_TERM_COUNT or len(candidates) < UNMASKER_COUNT:
         return set(), {}
     generator = random.Random(round_number)
-    sample = {member.name for member in generator.sample(members, min(size, len(members)))}
+    # Other clinics only fill a sample that has room, because their `Health` may be outdated.
+    trainers = [member for member in members if _may_train(member)]
+    sample = {member.name for member in generator.sample(trainers, min(size, len(trainers)))}
+    others = [member.name for member in members if not _may_train(member)]
+    sample.update(generator.sample(others, min(size - len(sample), len(others))))
     min_uplink_mbps = candidates[
         max(UNMASKER_COUNT, int(_UNMASKER_POOL_SHARE * len(members))) - 1
     ].uplink_mbps
