@@ -208,3 +208,22 @@ def test_untrained_emergency_term_withholds_the_label(network, term):
     predictions = network.answer_texts("clinic-0", [f"itchy rash, {term}", "itchy rash, no anaphylaxis"])
     assert predictions.abstain_reasons == ["unreadable_input", None]
     assert predictions.ignored == {0: [("text", f"untrained_words: {term}")]}
+
+
+def train_new_clinic(network, texts, experts):
+    trainer, weights = network.model.create_trainer("new"), network.export_experts()
+    trainer.set_notes(texts, [index % 3 for index in range(len(texts))])
+    selected = trainer.select_experts(10, network.shared)
+    return selected, list(trainer.train_experts(10, network.shared, experts, weights.__getitem__))
+
+
+def test_contribution_to_an_expert_without_own_notes_hides_the_other_authors_dense_deltas(network):
+    texts = [f"itchy rash. {aside}" for aside in ASIDES] * 4
+    _, updates = train_new_clinic(network, texts, [0, 61, 62])
+    assert [update.expert for update in updates] == [0, 61, 62]
+    assert all(update.delta["output"].values.any() for update in updates)
+
+
+def test_clinic_with_too_few_notes_for_a_dense_delta_is_no_term_of_a_batch(network):
+    words = "knee hip neck chest ear tooth eye back arm leg hand toe nose jaw thumb heel calf thigh rib lip"
+    assert train_new_clinic(network, [f"{word} pain" for word in words.split()], [0]) == ({}, [])

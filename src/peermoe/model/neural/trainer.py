@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.columns import Note, join_words
 from peermoe.errors import InputError
@@ -35,6 +36,7 @@ from peermoe.model.protocol import (
     SHARED,
     Change,
     ExpertLoader,
+    ExpertUpdate,
     ModelSpec,
     SharedUpdate,
     Tensors,
@@ -63,6 +65,10 @@ def _iterate_readers(routes: Indices) -> Iterator[tuple[int, int, Indices]]:
     yield GENERAL_LAYER, GENERAL_EXPERT, np.arange(len(routes))
     for expert in np.unique(routes[routes != GENERAL_EXPERT]).tolist():
         yield ROUTED_LAYER, expert, np.flatnonzero(routes == expert)
+
+
+def _is_dense_note(notes: NeuralNotes, rows: Indices) -> NDArray[np.bool_]:
+    return np.asarray(~(notes.is_held_out[rows] | notes.has_unique_word[rows]), bool)
 
 
 class NeuralTrainer(BuiltinTrainer):
@@ -106,15 +112,32 @@ class NeuralTrainer(BuiltinTrainer):
                 notes.get_dense_logits(step_rows, shared, load_expert(expert))
                 yield
 
-    def _select_dense_positions(self, rows: Indices, expert: int, shared: Tensors) -> Indices:
-        """Return the positions in `rows` of the notes that train the dense network of `expert`."""
-        notes = self._notes
-        is_trained = ~(notes.is_held_out[rows] | notes.has_unique_word[rows])
-        is_trained &= (notes.get_routed(shared).routes[rows] == expert) | (expert == GENERAL_EXPERT)
-        is_trained &= self._is_dense_trained and gate.is_centred(shared)
-        # The dense delta is a separate tensor, so the minimum of a contribution applies to it alone.
-        is_trained &= is_trained.sum() >= self._options.min_note_count
-        return np.flatnonzero(is_trained)[:_MAX_DENSE_NOTE_COUNT]
+    def _trains_dense(self, shared: Tensors) -> bool:
+        return self._is_dense_trained and gate.is_centred(shared)
+
+    def _lacks_dense_notes(self, notes: Notes, rows: Indices, shared: Tensors) -> bool:
+        """A dense delta of zeros would count as a batch's third term, and not hide the other two."""
+        assert isinstance(notes, NeuralNotes)
+        count = int(np.count_nonzero(_is_dense_note(notes, rows)))
+        return self._trains_dense(shared) and count < self._options.min_note_count
+
+    def _select_experts(self, notes: Notes, round_number: int, shared: Tensors) -> dict[int, int]:
+        if self._lacks_dense_notes(notes, np.flatnonzero(notes.get_training_mask(shared)), shared):
+            return {}
+        return super()._select_experts(notes, round_number, shared)
+
+    def train_experts(
+        self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
+    ) -> Iterator[ExpertUpdate]:
+        rows, _ = self._select_batch(self._notes, round_number, shared)
+        if not self._lacks_dense_notes(self._notes, rows, shared):
+            yield from super().train_experts(round_number, shared, experts, load_expert)
+
+    def _select_dense_positions(self, rows: Indices, is_own: NDArray[np.bool_]) -> Indices:
+        """Return the positions in `rows` of an expert's own notes, and of others up to `min_note_count`."""
+        positions = np.flatnonzero(_is_dense_note(self._notes, rows))
+        count = max(np.count_nonzero(is_own[positions]), self._options.min_note_count)
+        return positions[np.argsort(~is_own[positions], kind="stable")][: min(count, _MAX_DENSE_NOTE_COUNT)]
 
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
@@ -220,10 +243,11 @@ class NeuralTrainer(BuiltinTrainer):
     def _compute_other_deltas(
         self, batch: TrainingBatch, expert: int, shared: Tensors, weights: Tensors
     ) -> Mapping[str, Change]:
-        positions = self._select_dense_positions(batch.rows, expert, shared)
         bases = find_bases(self._spec, expert, weights)
-        if not len(positions):
+        if not self._trains_dense(shared):
             return create_zero_deltas(weights, bases)
+        is_own = (self._notes.get_routed(shared).routes[batch.rows] == expert) | (expert == GENERAL_EXPERT)
+        positions = self._select_dense_positions(batch.rows, is_own)
         rows, logits = batch.rows[positions], batch.logits[:, positions]
         if expert == GENERAL_EXPERT:
             # Where the embedding has seen all that the terms have, the general network must suffice alone.
@@ -245,5 +269,5 @@ class NeuralTrainer(BuiltinTrainer):
             else _ROUTED_PROXIMAL * len(logits),
         )
         # The next expert fits what this one leaves.
-        batch.logits[:, positions] += logits - initial_logits
+        batch.logits[:, positions] += (logits - initial_logits) * is_own[positions]
         return deltas
