@@ -36,3 +36,16 @@ async def test_declaration_names_the_shared_version_of_the_selection(monkeypatch
         TrainExperts(1, selection, [0])
     )
     assert author.submit_contribution.call_args.args[0].shared_version == 7
+
+
+async def test_trainer_learns_of_each_rollback_once_before_it_trains():
+    context = mock.Mock(tasks=TaskOwner(), environment=HOST_ENVIRONMENT)
+    context.genesis.model.labels = "12345"
+    trainer, model = mock.Mock(has_short_training=True, **{"train_experts.return_value": ()}), mock.Mock()
+    training = Training(context, model, trainer, None, None, mock.Mock(data_directory=None), None)
+    trainer.reset_mock()
+    for rollback_version in (0, 5, 5):
+        model.heads = {0: SimpleNamespace(rollback_version=rollback_version)}
+        await training.train_experts(1, {}, [0], None)
+    expected = ["train_experts", "handle_rollback", "train_experts", "train_experts"]
+    assert [call[0] for call in trainer.method_calls] == expected

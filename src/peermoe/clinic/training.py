@@ -80,6 +80,8 @@ class Training:
         self._get_worker = cache(partial(context.environment.create_worker, "trainer", 1))
         is_short = getattr(trainer, "has_short_training", False)
         self._training_niceness = _SHORT_TRAINING_NICENESS if is_short else URGENT_NICENESS
+        # Of the heads' `rollback_version` at the last training.
+        self._rollback_sum = 0
         self._trainer_lock = asyncio.Lock()
         self.initial_personal: Tensors = {}
         # A trainer that cannot export its personal parts still trains.
@@ -164,7 +166,13 @@ class Training:
             elif len(ready) == 1:
                 self._loop.call_later(_BATCH_DELAY_S, flush_updates)
 
+        # Unlike the model's rollback count, it also rises if the withdrawn work had not been merged yet.
+        rollback_sum = sum(head.rollback_version for head in self._model.heads.values())
+
         def run_training() -> None:
+            if rollback_sum != self._rollback_sum:
+                self._rollback_sum = rollback_sum
+                getattr(self.trainer, "handle_rollback", lambda: None)()
             bases = Snapshot(self._model.load_version)
             for update in self.trainer.train_experts(round_number, shared, experts, bases.load_tensors):
                 self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))

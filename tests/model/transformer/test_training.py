@@ -201,6 +201,17 @@ def test_own_step_is_continued_except_after_a_gap_a_repeat_or_a_rollback(
     assert second - fresh == pytest.approx(momentum * first / 1.8, abs=1e-6)
 
 
+def test_step_that_a_rollback_of_one_round_has_withdrawn_is_not_continued(network):
+    experts, trainer = network.export_experts(), create_trainer(network)
+    train_round(trainer, 9, network.shared, experts)
+    trainer.handle_rollback()
+    second, fresh = (
+        train_round(item, 10, network.shared, experts)[0]["output_weight"]
+        for item in (trainer, create_trainer(network))
+    )
+    assert second == pytest.approx(fresh, abs=1e-6)
+
+
 def test_contribution_of_another_author_is_not_continued(network):
     experts, deltas = network.export_experts(), []
     # An equal bias for all labels changes no gradient.

@@ -45,7 +45,7 @@ class _Velocity(NamedTuple):
     values: Tensors
 
     def precedes_velocity(self, other: "_Velocity") -> bool:
-        """A rollback lowers `update_count`, and the steps that it removed must not be continued."""
+        """`update_count` falls when the learning rate rises again, for many new notes or a new topic."""
         is_next = (self.round_number + 1, self.generation) == (other.round_number, other.generation)
         return is_next and self.update_count <= other.update_count
 
@@ -55,6 +55,9 @@ class LocalTraining:
         self._spec, self._composer, self._uses_bfloat16 = spec, composer, uses_bfloat16
         self._learning_rate = read_options(spec).learning_rate
         self._velocity: _Velocity | None = None
+
+    def discard_momentum(self) -> None:
+        self._velocity = None
 
     def train_general(
         self, round_number: int, shared: Tensors, general: Expert, examples: Examples, rate_share: float

@@ -292,6 +292,10 @@ class TransformerTrainer(SamplingTrainer):
             delta |= {name: Coordinates(values / _MERGE_SCALE) for name, values in step.items()}
             yield ExpertUpdate(expert, delta, max(1, round(weight * counts[expert])))
 
+    def handle_rollback(self) -> None:
+        """The momentum would apply the withdrawn steps again."""
+        self._training.discard_momentum()
+
     def train_shared(
         self, round_number: int, shared: Tensors, load_expert: ExpertLoader
     ) -> SharedUpdate | None:
