@@ -2,6 +2,7 @@
 
 import csv
 import json
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -66,6 +67,13 @@ def test_worse_release_needs_force_and_the_trail_names_each_actor(start_cluster,
     run_command("release", "untrained")
 
     assert "notes are newly under-triaged" in run_command("promote", "untrained", expected_code=1).stderr
+    # A clinic that stalls for far longer than the failure detector's timeout still takes part.
+    cluster.pause_node(stalled := cluster.clinic_names[0])
+    with ThreadPoolExecutor() as pool:
+        evaluation = pool.submit(cluster.post_json, COORDINATOR, "/v1/releases/good/evaluations", {})
+        wait([evaluation], 3)
+        cluster.resume_node(stalled)
+        assert evaluation.result()["absent_clinics"] == {}
     assert len(cluster.read_ledger("release_promoted")) == 1
     run_command("promote", "untrained", "--force")
     wait_for_release("untrained")

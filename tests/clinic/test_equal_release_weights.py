@@ -43,3 +43,13 @@ async def test_evaluation_refits_an_unpromoted_release_whose_fit_equals_the_serv
     assert await clinic.evaluate_release("r2") == b"second"
     assert await clinic.promote_release("r2") == b"second"
     assert await clinic.promote_release("r1") == b"first"
+
+
+async def test_evaluation_keeps_the_fit_of_a_release_that_was_approved_earlier(tmp_path):
+    clinic = ApprovalHarness(tmp_path, b"first")
+    await clinic.promote_release("r1")
+    clinic.train_notes = b"second"
+    await clinic.promote_release("r2")
+    clinic = ApprovalHarness(tmp_path, b"damaged", clinic.adoption)
+    assert await clinic.evaluate_release("r1") == b"first"
+    assert await clinic.promote_release("r1") == b"first"

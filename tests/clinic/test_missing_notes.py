@@ -9,14 +9,13 @@ import numpy as np
 import pytest
 
 from peermoe.clinic import offline_export
-from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.config import NoteFormat
 from peermoe.data.exports import ExportDirectory, ExportSnapshot
 from peermoe.data.notes import Notes
 from peermoe.model.protocol import SHARED
 from tests.model.builtin.test_measurements import create_notes, train_network
 from tests.serving.chains import Chains
-from tests.support.latest import open_clinic
+from tests.support.latest import fit_release, open_clinic
 
 # The network's values are 18 times as high, and none has these labels.
 NOTES = Notes(create_notes("marker", [36, 37, 39, 40] * 25), [4] * 100)
@@ -114,11 +113,7 @@ async def test_empty_disk_reproduces_a_fit_with_an_earlier_unit_check(network, t
     for name, earlier in (("lost", {f"column.{unit}\nmarker": np.float32([is_compatible])}), ("empty", {})):
         async with start_clinic(network, tmp_path / name, Notes(NOTES.texts[:3], [4] * 3)) as clinic:
             clinic.trainer.import_personal(earlier)
-            storage = Mock(definition=network.definition)
-            storage.open_versions = lambda *_: clinic.store.list_versions()
-            storage.open_model.return_value, storage.genesis = storage, clinic.context.genesis
-            loader = ReleaseLoader(clinic.context, clinic.config, storage, clinic.training)
-            digests.add((await loader.fit_manifest("", {})).compute_digest())
+            digests.add((await fit_release(clinic, network.definition)).compute_digest())
     assert len(digests) == 1
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from peermoe.config import PromotionConfig, RoundConfig
 from peermoe.coordinator.core import events
+from peermoe.coordinator.fleet_evaluation import compare_releases
 from peermoe.coordinator.promotion_policy import PromotionPolicy
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import RoundClosed, RoundOpened
@@ -22,19 +23,21 @@ class Fleet:
         self.state, self.counts = driver.view.state, PairedCounts()
         self.names = sorted(self.state.list_clinics())
         self.connections = dict.fromkeys(self.names, self)
+        self.on_call = lambda: None
         self.restart_policy()
         driver.send_event(events.ReleaseRequested("first"))
         driver.send_event(events.PromotionRequested("first", ()))
         self.close_round()
 
     def restart_policy(self):
-        service = SimpleNamespace(
+        self.service = service = SimpleNamespace(
             get_core=lambda: self.driver, get_view=lambda: self.driver.view, get_sessions=lambda: self
         )
         config = PromotionConfig(interval_s=INTERVAL_S, trial_s=TRIAL_S, first_clinics=self.names[:1])
         self._policy = PromotionPolicy(service, config)
 
     async def call_peer(self, *_, is_watched):
+        self.on_call()
         if self.counts is None:
             raise RefusalError("no_test_notes", "")
         return self.counts
@@ -132,3 +135,61 @@ async def test_operators_release_with_the_policys_prefix_is_not_promoted():
     fleet = Fleet()
     fleet.driver.send_event(events.ReleaseRequested("scheduled-maintenance"))
     assert await fleet.advance_time(1) == ["first", "first"]
+
+
+async def test_policy_deletes_no_release_of_an_operator():
+    fleet = Fleet()
+    for name in (names := {"scheduled-review", "scheduled-2027"}):
+        fleet.driver.send_event(events.ReleaseRequested(name))
+    for _ in range(8):
+        fleet.close_round()
+        await fleet.advance_time(INTERVAL_S)
+        assert await fleet.advance_time(TRIAL_S) == ["scheduled", "scheduled"]
+    assert names < fleet.state.releases.by_name.keys()
+
+
+@pytest.mark.parametrize("is_after_trial", [False, True])
+async def test_pause_during_the_comparison_postpones_the_promotion(is_after_trial):
+    fleet = Fleet()
+    before = await fleet.advance_time(INTERVAL_S if is_after_trial else 0)
+    fleet.on_call = lambda: fleet.driver.send_event(events.PauseRequested(True))
+    assert await fleet.advance_time(TRIAL_S if is_after_trial else INTERVAL_S) == before
+    fleet.on_call = lambda: None
+    fleet.driver.send_event(events.PauseRequested(False))
+    assert await fleet.advance_time(1) == ["scheduled", "scheduled" if is_after_trial else "first"]
+
+
+@pytest.mark.parametrize("phase", ["first comparison", "trial", "second comparison"])
+async def test_release_is_served_nowhere_after_a_rollback(phase):
+    fleet = Fleet()
+
+    def roll_back_model():
+        fleet.on_call = lambda: None
+        (effect,) = fleet.driver.machine.step(events.RollbackRequested("first"), fleet.driver.now)
+        assert isinstance(effect, events.Recorded)
+
+    if phase != "first comparison":
+        assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
+    if phase == "trial":
+        roll_back_model()
+        fleet.restart_policy()
+    else:
+        fleet.on_call = roll_back_model
+    assert await fleet.advance_time(INTERVAL_S if phase == "first comparison" else TRIAL_S) == ["first"] * 2
+    assert await fleet.advance_time(TRIAL_S) == ["first", "first"]
+    fleet.close_round()
+    assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
+
+
+@pytest.mark.parametrize("cause", ["no_test_notes", "changed during"])
+async def test_gate_refuses_a_release_without_a_valid_comparison(cause):
+    fleet = Fleet()
+    fleet.driver.send_event(events.ReleaseRequested("second"))
+    assert await compare_releases(fleet.service, "second", None, 60) == {}
+    if cause == "no_test_notes":
+        fleet.counts = None
+    else:
+        fleet.on_call = lambda: fleet.driver.send_event(events.PromotionRequested("first", ()))
+    with pytest.raises(RefusalError, match=cause) as error:
+        await compare_releases(fleet.service, "second", None, 60)
+    assert error.value.code == "not_evaluated"

@@ -112,6 +112,8 @@ class OperatorCommands:
         body = {"release": name, "clinics": clinics or None}
         predicates = {"unknown_release": lambda facts: name not in facts.releases}
         response = await self.run_command("POST", "/v1/promotions", body, predicates)
+        if response.error == "not_evaluated":
+            response = await self.run_command("POST", "/v1/promotions", body | {"force": True}, predicates)
         assert response.error != "outside_retention", f"P1: one failure has lost a release: {response}"
         for clinic in (clinics or oracle.promotions) if response.status == 200 else ():
             promotions = [item[:2] for item in oracle.promotions[clinic]]

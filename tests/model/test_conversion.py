@@ -6,11 +6,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermoe.clinic.earlier_notes import convert_notes, convert_predictions
+from peermoe.clinic.earlier_notes import convert_labels, convert_predictions, select_columns
 from peermoe.columns import Record, create_record
 from peermoe.columns.declaration import parse_declaration
 from peermoe.columns.record import Cell
+from peermoe.config import NoteFormat
 from peermoe.data.notes import Notes
+from peermoe.data.schema import bind_columns
 from peermoe.errors import InputError
 from peermoe.model.builtin.column_statistics import FITTED
 from peermoe.model.conversion import (
@@ -141,7 +143,9 @@ def test_numbers_keep_their_unit(old, new, is_refused):
 def test_earlier_model_reads_only_its_own_labels_and_columns():
     current, earlier = create_builtin_spec("cab", "xy"), create_builtin_spec("abd", "y")
     x, y = Cell("x", "1"), Cell("y", "2")
-    notes = convert_notes(Notes([Record(text, (x, y)) for text in "cab"], [0, 1, 2]), current, earlier)
+    formats = [bind_columns(NoteFormat(), spec.get_columns()) for spec in (current, earlier)]
+    notes = select_columns(Notes([Record(text, (x, y)) for text in "cab"], [0, 1, 2]), *formats)
+    notes = convert_labels(notes, current, earlier)
     assert (notes.texts[:], notes.label_indices) == ([Record("a", (y,)), Record("b", (y,))], [0, 1])
     predictions = convert_predictions(Predictions(np.eye(3, dtype=np.float32), [None] * 3), current, earlier)
     assert predictions.label_indices.tolist() == [1, 2, ABSTAINED]

@@ -1,6 +1,9 @@
 """An `ApprovedChannel` with a real store and no background tasks, whose releases all have equal weights."""
 
+from functools import partial
 from unittest.mock import AsyncMock, Mock, patch
+
+import msgspec
 
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.approval import ApprovedChannel
@@ -34,6 +37,8 @@ class ApprovalHarness:
         loader.worker.run_function.side_effect = lambda function, *arguments: function(*arguments)
         loader.fetch_release.return_value = loader.fetch_promotion.return_value = BLOBS
         loader.fit_manifest.side_effect = self._fit_manifest
+        loader.refit_manifest.side_effect = self._refit_manifest
+        loader.approve_manifest.side_effect = partial(msgspec.structs.replace, is_approved=True)
         loader.predict_with_manifest.side_effect = lambda manifest, *_: manifest.personal
         loader.open_bundle.return_value = Bundle(Mock(), {}, None, {}, ())
         loader.filter_comparable = Mock()
@@ -64,6 +69,10 @@ class ApprovalHarness:
         self.adoption = Adoption(promotion, self._context.link.send_message.call_args.args[0].model_digest)
         await self.apply_approval(promotion)
         return self.channel.served_manifest.personal
+
+    def _refit_manifest(self, release, blobs, digest):
+        manifest = self._fit_manifest(release, blobs)
+        return manifest if manifest.compute_digest() == digest else None
 
     def _fit_manifest(self, _, blobs):
         notes = self.train_notes

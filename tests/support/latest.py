@@ -12,8 +12,12 @@ import numpy as np
 
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
 from peermoe.clinic.latest import LatestChannel
+from peermoe.clinic.local_spec import bind_spec
+from peermoe.clinic.release_loader import ReleaseLoader
 from peermoe.clinic.training import Training
+from peermoe.config import NoteFormat
 from peermoe.environment import HOST_ENVIRONMENT
+from peermoe.ledger.models import describe_model
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Served
 from peermoe.runtime.tasks import TaskOwner
@@ -140,3 +144,15 @@ def commit_shared_version(chains):
     """Return a head of the shared parts with other weights."""
     tensors = chains.layout.get_layout(SHARED).view_tensors(chains.blobs[chains.heads[SHARED].digest])
     return chains.commit_weights(SHARED, {name: tensor + 1 for name, tensor in tensors.items()})
+
+
+async def fit_release(clinic, definition):
+    """Return the manifest of a release with the clinic's installed versions."""
+    genesis, clinic.config.notes = clinic.context.genesis, NoteFormat()
+    storage = Mock(note_format=bind_spec(clinic.config, genesis.model))
+    storage.definition, storage.spec = definition, genesis.model
+    storage.open_versions = lambda *_: clinic.store.list_versions()
+    storage.open_model.return_value = storage
+    storage.describe_release_model.return_value = describe_model(genesis)
+    storage.complete_manifest = lambda manifest: manifest
+    return await ReleaseLoader(clinic.context, clinic.config, storage, clinic.training).fit_manifest("", {})

@@ -60,7 +60,7 @@ def promote_release(
 ) -> None:
     """Approve a release. The clinics answer with it until the next promotion, while training goes on.
 
-    Exit 1 if it is significantly worse on their test notes than their approved release.
+    Exit 1 if it is significantly worse on their test notes than their approved release, or none can compare.
     """
     api = find_coordinator(config, cluster, reason)
     body = {"release": name, "clinics": clinics, "force": is_forced, "timeout_s": _COMPARISON_TIMEOUT_S}

@@ -25,6 +25,7 @@ from peermoe.cli.node_api import (
     find_node,
     load_node_config,
 )
+from peermoe.clinic.local_spec import bind_spec, create_current_spec
 from peermoe.columns import get_text
 from peermoe.config import (
     ApiTlsConfig,
@@ -35,7 +36,6 @@ from peermoe.config import (
     split_address,
 )
 from peermoe.data.exports import check_exports
-from peermoe.data.schema import bind_columns
 from peermoe.enrolment import authority, client
 from peermoe.enrolment.invitation import format_time
 from peermoe.enrolment.messages import NetworkDescription, ProbeReply, ProbeRequest
@@ -46,7 +46,7 @@ from peermoe.http_api.tls import create_tls_context, load_certificate_chain
 from peermoe.ledger.models import get_founding_record
 from peermoe.ledger.records import load_genesis
 from peermoe.model.layout import ModelLayout
-from peermoe.model.registry import describe_spec_mismatch, load_clinic_model
+from peermoe.model.registry import describe_spec_mismatch, load_local_model
 from peermoe.testing.cluster.manifest import load_manifest
 from peermoe.text import TextFilter, Vocabulary
 from peermoe.transport.dial import create_listener, resolve_host
@@ -135,22 +135,27 @@ def _check_state_directory(config: NodeConfig) -> str:
 
 def _check_model(config: ClinicConfig) -> str:
     check_storage_peer(config)
-    spec = load_clinic_model(load_current_genesis(config).model, config).spec
+    spec = load_local_model(create_current_spec(config, load_current_genesis(config)), config).spec
     return f"{spec.name}, {spec.expert_count} experts"
 
 
 def _check_exports(config: ClinicConfig, data_directory: Path) -> str:
-    spec = load_current_genesis(config).model
-    snapshot = check_exports(data_directory, spec.labels, bind_columns(config.notes, spec.get_columns()))
+    genesis = load_current_genesis(config)
+    spec = load_local_model(create_current_spec(config, genesis), config).spec
+    snapshot = check_exports(data_directory, spec.labels, bind_spec(config, spec))
     if snapshot.sql_error:
         raise InputError(f"{snapshot.sql_error}; {len(snapshot.train.texts)} earlier notes stay in use")
     summary = f"{len(snapshot.train.texts)} training notes, {snapshot.train.skipped_row_count} rows skipped"
-    spec = load_clinic_model(spec, config).spec
     kept_share = TextFilter(spec.vocabulary or Vocabulary()).measure_kept_share(
         list(map(get_text, snapshot.train.texts))
     )
     summary += f"; the vocabulary keeps {kept_share:.0%} of their words"
-    return ". ".join([summary, *snapshot.errors, *snapshot.notices])
+    unused = [
+        f"The FHIR source {entry!r} names no column of the current model"
+        for entry in config.notes.fhir_sources
+        if entry not in bind_spec(config, spec).fhir_sources
+    ]
+    return ". ".join([summary, *snapshot.errors, *snapshot.notices, *unused])
 
 
 def _is_running(config: ClinicConfig | CoordinatorConfig) -> bool:

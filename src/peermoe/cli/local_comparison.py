@@ -10,15 +10,15 @@ import msgspec
 import numpy as np
 import typer
 
+from peermoe.clinic.local_spec import bind_spec, create_current_spec
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import check_exports
 from peermoe.data.notes import Notes
-from peermoe.data.schema import bind_columns
 from peermoe.enrolment.stored_model import load_current_genesis
 from peermoe.errors import InputError
 from peermoe.model.evaluation import Evaluation, evaluate_predictions
 from peermoe.model.prediction import Predictions
-from peermoe.model.registry import load_clinic_model
+from peermoe.model.registry import load_local_model
 from peermoe.simulation.local_only import LocalOnlyTraining
 
 _SCORING_INTERVAL: Final = 5
@@ -65,8 +65,8 @@ def compare_with_local_only(
     labels, candidates = np.asarray(test.label_indices), {}
     with tempfile.TemporaryDirectory() as cache_directory:
         config = msgspec.structs.replace(config, state_directory=Path(cache_directory))
-        model = load_clinic_model(load_current_genesis(config).model, config)
-        note_format = bind_columns(config.notes, model.spec.get_columns())
+        model = load_local_model(create_current_spec(config, load_current_genesis(config)), config)
+        note_format = bind_spec(config, model.spec)
         notes = check_exports(data_directory, model.spec.labels, note_format).train
         training = LocalOnlyTraining(model, notes.texts, notes.label_indices)
         for number in range(1, round_count + 1):

@@ -74,6 +74,13 @@ def replace_model(
     old = current.model.spec
     if text_column or column:
         overrides["columns"] = declare_columns(text_column or (old.columns or ())[:1], column or (), {})
+    if overrides.keys() == {"vocabulary"}:
+        # A new spec would have the tensors of this release, which a network of an earlier one may lack.
+        spec = msgspec.structs.replace(old, vocabulary=overrides["vocabulary"])
+        _change_model(
+            find_api, current, msgspec.structs.replace(current.model, spec=spec), is_forced, is_dry_run
+        )
+        return
     settings = _inherit_settings(old, overrides)
     spec = settings.create_spec()
     spec = assign_term_indices(old, msgspec.structs.replace(spec, columns=spec.columns or old.columns))
@@ -165,6 +172,8 @@ def _change_model(
     )
     if not keeps_weights(current.model.spec, model.spec):
         typer.echo("No trained weights fit the new model, so training starts again.")
+    if model.spec.vocabulary != current.model.spec.vocabulary:
+        typer.echo("A clinic keeps a word that `init` did not add only if its own `vocabulary` file has it.")
     check = _post_request(find_api, "/v1/models/checks", {"model": model})
     typer.echo(
         "\n".join(_format_check(check["ready_count"], check["unready_clinics"], check["absent_clinics"]))

@@ -64,8 +64,9 @@ def serve_model(
         model_file,
         factory,
         encoder or (clinic.encoder_directory if clinic else None),
-        msgspec.structs.replace(notes, columns=(*notes.columns, *(column or ()))),
+        notes,
         clinic.vocabulary if clinic else None,
+        column or (),
     )
     if clinic and (api.port == clinic.api.port or (api.tls and api.tls == clinic.api.tls)):
         server.adopt_renumbered_promotion(clinic.state_directory)

@@ -170,7 +170,7 @@ class ApprovedChannel:
         async with self._lock:
             self._evaluated_blobs = blobs = await self._loader.fetch_release(release)
             manifest = await self._find_manifest(release, blobs)
-            if not (manifest and self._is_in_use(release, manifest)):
+            if not (manifest and self._is_approved(release, manifest)):
                 manifest = await self._fit_manifest(release, blobs)
             await self._run_function(self._store.write_manifest, manifest, release)
             await self._delete_unused_files()
@@ -200,12 +200,12 @@ class ApprovedChannel:
             pairs.insert(0, (self.served_promotion, self.served_manifest))
         return [manifest for promotion, manifest in pairs if promotion.release == release]
 
-    def _is_in_use(self, release: str, manifest: Manifest) -> bool:
+    def _is_approved(self, release: str, manifest: Manifest) -> bool:
         digests = [item.compute_digest() for item in self._list_release_manifests(release)]
         adoption = self._approval.adoption if self._approval else None
         if adoption and adoption.promotion.release == release:
             digests.append(adoption.model_digest)
-        return manifest.compute_digest() in digests
+        return manifest.is_approved or manifest.compute_digest() in digests
 
     async def _find_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
         """Call this after the release has been fetched, which updates the loader's `creation_times`."""
@@ -303,7 +303,12 @@ class ApprovedChannel:
         assert self._approval
         promotion, adoption = self._approval.promotion, self._approval.adoption
         if adoption and (self._is_damaged or self.served_promotion != adoption.promotion):
-            await self._serve_adoption(adoption, is_promoted=adoption.promotion == promotion)
+            try:
+                await self._serve_adoption(adoption, is_promoted=adoption.promotion == promotion)
+            except RefusalError as error:
+                if adoption.promotion == promotion:
+                    raise
+                logger.warning("the replaced release %s cannot be served: %s", adoption.promotion, error)
         if adoption is None or adoption.promotion != promotion:
             await self._prepare_promotion(promotion)
 
@@ -332,6 +337,7 @@ class ApprovedChannel:
             if not (bundle := await self._loader.open_bundle(manifest, handle_damage)):
                 raise RefusalError("corrupt_blob", "the disk has damaged a release that was just fetched")
         if manifest and bundle:
+            manifest = await self._loader.approve_manifest(manifest)
             # Another release's manifest can have the same digest, but has another creation time.
             key = compute_manifest_key(adoption.promotion.release, manifest.blobs)
             stored = await self._run_function(lambda: self._store.find_manifest(key=key, digest=digest))
@@ -371,8 +377,8 @@ class ApprovedChannel:
         await self._training.ingestion.read_exports()
         if (attempt := (adoption, self._training.ingestion.train_notes)) != self._failed_refit:
             blobs = await self._loader.fetch_promotion(promotion)
-            manifest = await self._loader.fit_manifest(promotion.release, blobs)
-            if manifest.compute_digest() == adoption.model_digest:
+            digest = adoption.model_digest
+            if manifest := await self._loader.refit_manifest(promotion.release, blobs, digest):
                 return manifest
             self._failed_refit = attempt
         raise self._create_lost_error(promotion.release)
@@ -393,8 +399,9 @@ class ApprovedChannel:
             remedy = "the exports have no training notes; restore the exports or the directory `releases`"
         else:
             remedy = (
-                "the current notes do not reproduce them; restore the directory `releases`, or approve a new "
-                f"fit with `peermoe promote {release} --clinic {self._clinic}` on the coordinator"
+                "the current notes and settings do not reproduce them; restore the directory `releases`, "
+                f"or approve a new fit with `peermoe promote {release} --clinic {self._clinic}` on the "
+                "coordinator"
             )
         return RefusalError(
             "approval_lost", f"the personal parts of release {release} were lost with the disk, and {remedy}"

@@ -9,6 +9,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, TypeVar, cast
 
@@ -21,6 +22,7 @@ from peermoe.errors import RefusalError
 from peermoe.model.filtering import FilteredTrainer, PreparedNotes
 from peermoe.model.protocol import Trainer
 from peermoe.model.sampling import draw_rows, read_rows
+from peermoe.runtime.tasks import Worker
 from peermoe.serving.prediction import redact_trainer_errors
 
 logger = logging.getLogger(__name__)
@@ -85,6 +87,15 @@ class IngestionProgress:
         self._resumed_cpu_s = time.thread_time()
 
 
+@dataclass
+class ExportSource:
+    """Keeps each file's last valid notes through a model change with the same labels and columns."""
+
+    exports: ExportDirectory
+    # Only the ingestion thread writes it.
+    snapshot: ExportSnapshot | None = None
+
+
 class NoteIngestion:
     def __init__(
         self,
@@ -93,14 +104,17 @@ class NoteIngestion:
         exports: ExportDirectory | None,
         is_training: bool,
         health: HealthReporter,
+        previous: "NoteIngestion | None" = None,
     ) -> None:
+        """`previous` is that of the replaced model, if that has read the exports alike."""
+        self.snapshot: ExportSnapshot | None = None
         # All notes of the exports, as last read.
         self.train_notes: Notes | None = None
         self.test_notes: Notes | None = None
         self.has_had_notes = False
         # Of the export directory when it last had training notes, also in an earlier process.
-        self.directory_inode: int | None = None
-        self.link_inodes: LinkInodes = {}
+        self.directory_inode: int | None = previous.directory_inode if previous else None
+        self.link_inodes: LinkInodes = previous.link_inodes if previous else {}
         # The monotonic time since which `LoadedNotes.is_deleted` holds.
         self._notices: set[str] = set()
         self._deleted_at = math.inf
@@ -109,27 +123,32 @@ class NoteIngestion:
         self.progress = IngestionProgress()
         self._context = context
         self._trainer = trainer
-        self._exports = exports
         # Their minimum is the cost of a listing. Any one may include a garbage collection of the process.
         self._idle_poll_cpu_times = deque([0.0], maxlen=3)
         self._is_training = is_training
         self._health = health
-        self._worker = context.environment.create_worker("ingestion", niceness=_NICENESS)
+        if previous:
+            self._worker: Worker = previous._worker
+            self._source: ExportSource | None = previous._source
+        else:
+            self._worker = context.environment.create_worker("ingestion", niceness=_NICENESS)
+            self._source = ExportSource(exports) if exports else None
 
     async def read_exports(self) -> None:
         """Update `train_notes` and `test_notes`."""
-        exports, loop = self._exports, asyncio.get_running_loop()
 
-        def poll_notes() -> None:
+        def poll_notes(source: ExportSource) -> None:
             start_cpu_s = time.thread_time()
-            # A change is returned once, so it must be handled even if the caller is cancelled.
-            if exports and (snapshot := exports.poll_notes(self.progress.report_progress)):
-                loop.call_soon_threadsafe(self._handle_snapshot, snapshot)
-            elif exports and exports.is_idle:
+            # A change is returned once, so it must be kept even if the caller is cancelled.
+            if snapshot := source.exports.poll_notes(self.progress.report_progress):
+                source.snapshot = snapshot
+            elif source.exports.is_idle:
                 self._idle_poll_cpu_times.append(time.thread_time() - start_cpu_s)
 
-        if exports:
-            await self._run_job(poll_notes)
+        if source := self._source:
+            await self._run_job(partial(poll_notes, source))
+            if source.snapshot and source.snapshot is not self.snapshot:
+                self._handle_snapshot(source.snapshot)
 
     async def load_initial_notes(self) -> None:
         await self.read_exports()
@@ -208,7 +227,7 @@ class NoteIngestion:
         return await self._worker.run_function(run_function)
 
     def _handle_snapshot(self, snapshot: ExportSnapshot) -> None:
-        self.train_notes, self.test_notes = snapshot.train, snapshot.test
+        self.snapshot, self.train_notes, self.test_notes = snapshot, snapshot.train, snapshot.test
         self.has_had_notes |= bool(snapshot.train.texts)
         # The snapshot of a missing directory has the previous notes, but not their inodes.
         if snapshot.train.texts and snapshot.problem != "missing":

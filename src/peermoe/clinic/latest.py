@@ -11,6 +11,7 @@ from functools import partial
 from typing import Protocol
 
 from peermoe.clinic.context import ClinicContext, report_refusal
+from peermoe.clinic.local_spec import list_equivalent_model_ids
 from peermoe.clinic.personal_parts import Fit, PersonalParts
 from peermoe.clinic.training import Training
 from peermoe.durations import DEFERRAL_S, HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S, POLL_S
@@ -83,7 +84,9 @@ class LatestChannel:
         # That of `bundle`, or before the first one that of the previous process.
         self._fit: Fit | None = None
         self._model_id = compute_model_id(context.genesis)
-        self._stored = read_stored_bundle(directory, context.genesis.network, self._model_id)
+        self._stored = read_stored_bundle(
+            directory, context.genesis.network, list_equivalent_model_ids(context.genesis)
+        )
         self._saved_bundle: Bundle | None = None
         # Of the last build.
         self._error: RefusalError | None = None

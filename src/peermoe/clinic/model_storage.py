@@ -1,9 +1,10 @@
 """What a clinic needs to read its stored weights, none of which needs a network."""
 
 import contextlib
+import copy
 import functools
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -13,21 +14,30 @@ from peermoe.blobs.codec import Buffer
 from peermoe.blobs.package import InitialTensors, PackageCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.clinic.local_spec import (
+    bind_spec,
+    create_current_spec,
+    create_local_spec,
+    create_release_spec,
+    restrict_vocabulary,
+)
+from peermoe.clinic.release_settings import read_release_settings
 from peermoe.config import ClinicConfig
+from peermoe.data.bound_format import BoundFormat
 from peermoe.data.schema import remove_other_columns
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.models import compute_model_id, find_model, set_model
-from peermoe.ledger.records import NetworkCreated, format_expert
+from peermoe.ledger.records import ModelDescription, NetworkCreated, format_expert
 from peermoe.migrations.released_encoding.package import ReleasedEncoding
 from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import ModelSpec, Tensors
-from peermoe.model.registry import BUILTIN_MODEL, load_clinic_model
+from peermoe.model.registry import BUILTIN_MODEL, load_local_model
 from peermoe.protocol.control import ReleaseBlob
 from peermoe.serving.bundle import Bundle, find_initial_experts
 from peermoe.serving.factored import create_factored_reader
 from peermoe.serving.prediction import redact_trainer_errors
-from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.serving.release_store import MANIFEST_FORMAT_VERSION, Manifest, ReleaseStore
 from peermoe.serving.versions import LazyTensors, ServedVersion, add_frozen_tensors
 from peermoe.serving.weights import WeightStore, has_small_experts
 from peermoe.storage.cache import CacheDirectory
@@ -42,9 +52,23 @@ def is_small_builtin_model(config: ClinicConfig, spec: ModelSpec) -> bool:
     return spec.name == BUILTIN_MODEL and has_small_experts(spec, config.expert_memory_mb * 1e6)
 
 
+@contextlib.contextmanager
+def _convert_load_errors() -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise RefusalError("missing_code", f"the release's model cannot be loaded: {error}") from error
+
+
 class ModelStorage:
-    def __init__(self, config: ClinicConfig, genesis: NetworkCreated) -> None:
-        self.definition = load_clinic_model(genesis.model, config)
+    def __init__(
+        self, config: ClinicConfig, genesis: NetworkCreated, local_spec: ModelSpec | None = None
+    ) -> None:
+        """`local_spec` is a release's. Raises InputError."""
+        self._local_spec = local_spec or create_current_spec(config, genesis)
+        self.definition = load_local_model(self._local_spec, config)
+        # With the clinic's units and vocabulary, and a release's also with its FHIR sources.
+        self.spec = self.definition.spec
         self.layout = ModelLayout(genesis.model)
         self.is_inline = is_small_builtin_model(config, genesis.model)
         self.packages = PackageCodec(
@@ -61,11 +85,49 @@ class ModelStorage:
         self._verified_experts: set[int] = set()
         self.model_id = compute_model_id(genesis)
         # For the served release and an evaluated one.
-        self._open_earlier_model = functools.lru_cache(2)(self._load_earlier_model)
+        self._open_other_model = functools.lru_cache(2)(self._load_other_model)
 
-    def open_model(self, model_id: str) -> "ModelStorage":
-        """Return the storage for a release, which may be of an earlier model. Raises RefusalError."""
-        return self if model_id == self.model_id else self._open_earlier_model(model_id)
+    @property
+    def note_format(self) -> BoundFormat:
+        return bind_spec(self._config, self.spec)
+
+    def describe_release_model(self, model_id: str, *, is_legacy: bool = False) -> ModelDescription:
+        """Return the model with this clinic's present settings, for a manifest. Raises RefusalError.
+
+        A fit from before 0.5.0 `is_legacy`: it has the vocabulary that the coordinator gave its model.
+        """
+        if (model := find_model(self.genesis, model_id)) is None:
+            raise RefusalError("catching_up", "this clinic does not know the release's model yet")
+        spec = model.spec if is_legacy else restrict_vocabulary(model.spec, self.genesis)
+        with _convert_load_errors():
+            is_current = spec == restrict_vocabulary(self.genesis.model, self.genesis)
+            spec = self._local_spec if is_current else create_local_spec(spec, self._config)
+            served_specs = [item.model.spec for item in read_release_settings(self._config)]
+            spec = create_release_spec(spec, self._config, self.genesis.model, served_specs)
+        return ModelDescription(spec, model.initial_digests)
+
+    def open_model(self, model: ModelDescription) -> "ModelStorage":
+        """Return the storage for a result of `describe_release_model`. Raises RefusalError."""
+        notes = remove_other_columns(self._config.notes, model.spec.get_columns())
+        spec = msgspec.structs.replace(
+            model.spec.apply_local_units(notes.columns), fhir_sources=msgspec.UNSET
+        )
+        loaded = ModelDescription(spec, model.initial_digests)
+        is_current = loaded == ModelDescription(self._local_spec, self.initial_digests)
+        storage = copy.copy(self if is_current else self._open_other_model(msgspec.msgpack.encode(loaded)))
+        storage.spec = msgspec.structs.replace(storage.spec, fhir_sources=model.spec.fhir_sources)
+        return storage
+
+    def complete_manifest(self, manifest: Manifest) -> Manifest:
+        """Give a manifest of format 1 its model, with the present settings. Raises RefusalError."""
+        model = manifest.model or self.describe_release_model(manifest.model_id, is_legacy=True)
+        return msgspec.structs.replace(manifest, model=model, format_version=MANIFEST_FORMAT_VERSION)
+
+    def open_manifest_model(self, manifest: Manifest) -> "ModelStorage":
+        """Raises RefusalError."""
+        model = self.complete_manifest(manifest).model
+        assert model
+        return self.open_model(model)
 
     def compute_max_blob_bytes(self) -> int:
         """A clinic also holds the releases of earlier models."""
@@ -139,7 +201,7 @@ class ModelStorage:
         on_damage: Callable[[], object] = lambda: None,
     ) -> Bundle:
         """Raises RefusalError."""
-        storage = self.open_model(manifest.model_id)
+        storage = self.open_manifest_model(manifest)
         versions = storage.open_versions(store, manifest.blobs, on_damage)
         return storage.create_bundle(clinic, versions, manifest.load_personal())
 
@@ -150,7 +212,7 @@ class ModelStorage:
             if personal:
                 trainer.import_personal(personal)
         initial_experts = find_initial_experts(versions, self.initial_digests)
-        return Bundle(self.genesis.model, versions, trainer, personal, initial_experts, None, self.is_inline)
+        return Bundle(self.spec, versions, trainer, personal, initial_experts, None, self.is_inline)
 
     def read_tensors(self, expert: int, package: Buffer) -> Tensors:
         if self._read_factored and (tensors := self._read_factored(expert, package)):
@@ -172,16 +234,10 @@ class ModelStorage:
         is_expected = weights and compute_digest(weights) == self.genesis.initial_digests[expert]
         return weights if is_expected else None
 
-    def _load_earlier_model(self, model_id: str) -> "ModelStorage":
-        if (model := find_model(self.genesis, model_id)) is None:
-            raise RefusalError("catching_up", "this clinic does not know the release's model yet")
-        notes = remove_other_columns(self._config.notes, model.spec.columns or ())
-        try:
-            return ModelStorage(
-                msgspec.structs.replace(self._config, notes=notes), set_model(self.genesis, model)
-            )
-        except InputError as error:
-            raise RefusalError("missing_code", f"the release's model cannot be loaded: {error}") from error
+    def _load_other_model(self, encoded: bytes) -> "ModelStorage":
+        model = msgspec.msgpack.decode(encoded, type=ModelDescription)
+        with _convert_load_errors():
+            return ModelStorage(self._config, set_model(self.genesis, model), model.spec)
 
     def _create_seeded_tensors(self, expert: int) -> InitialTensors | None:
         """Every merge and materialisation calls this, so each expert is hashed only once.

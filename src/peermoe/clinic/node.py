@@ -39,12 +39,11 @@ from peermoe.clinic.training import Training
 from peermoe.clinic.witness_link import WitnessLink
 from peermoe.config import BYTES_PER_MEGABIT, ClinicConfig
 from peermoe.data.exports import ExportDirectory
-from peermoe.data.schema import bind_columns
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.losses import Evidence
-from peermoe.ledger.models import compute_models_digest
+from peermoe.ledger.models import compute_models_digest, get_founding_model
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.masking.primitives import KEY_BYTES, KeyPair
@@ -160,7 +159,7 @@ class ClinicNode:
         if config.enrolment_addresses:
             tasks.start_service(renew_certificates(config, self.endpoint.reload_credentials))
 
-    def _create_model_parts(self, storage: ModelStorage) -> None:
+    def _create_model_parts(self, storage: ModelStorage, ingestion: NoteIngestion | None = None) -> None:
         """Their tasks have an owner of their own, which ends when the model is replaced."""
         config, environment, store, genesis = self.config, self._environment, self._store, storage.genesis
         self.storage, tasks = storage, self.tasks.create_child()
@@ -212,7 +211,8 @@ class ClinicNode:
             else ExportDirectory(
                 config.data_directory,
                 genesis.model.labels,
-                bind_columns(config.notes, genesis.model.get_columns()),
+                storage.note_format,
+                sql_directory=config.state_directory / "sql",
             )
         )
         self._reachability = ReachabilityReporter(self.endpoint, link, tasks)
@@ -220,7 +220,7 @@ class ClinicNode:
         is_training = config.train and exports is not None
         self._health = HealthReporter(context.link, witness_name, input_digests, is_training)
         trainer = storage.definition.create_trainer(name)
-        self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health)
+        self.ingestion = NoteIngestion(context, trainer, exports, config.train, self._health, ingestion)
         create_trainer = partial(storage.definition.create_trainer, name)
         self.training = Training(
             context, self.model, trainer, create_trainer, self.ingestion, config, self._health
@@ -243,6 +243,8 @@ class ClinicNode:
         genesis, link = self._next_genesis, self.context.link
         assert genesis
         try:
+            if get_founding_model(genesis) != get_founding_model(self.context.genesis):
+                raise RefusalError("model_mismatch", "its founding model is not that of the genesis file")
             storage = await self.preparation.load_model(genesis)
         except RefusalError as error:
             link.session_refusal = f"the network has a new model, which this clinic cannot load: {error}"
@@ -257,7 +259,11 @@ class ClinicNode:
         evidence = self._create_evidence()
         self._seen_sequence, self._served_numbers = evidence.sequence, evidence.versions
         previous_spec = self.context.genesis.model
-        self._create_model_parts(storage)
+        reads_alike = (previous_spec.labels, self.storage.note_format) == (
+            genesis.model.labels,
+            storage.note_format,
+        )
+        self._create_model_parts(storage, self.ingestion if reads_alike else None)
         for expert in genesis.initial_digests:
             if not keeps_encoding(previous_spec, genesis.model, expert):
                 self.weights.delete_files(expert)
@@ -486,7 +492,7 @@ class _CoordinatorHandler:
         if isinstance(request, control.EvaluateRelease):
             return node.approved.evaluate_release(request)
         if isinstance(request, control.CheckModel):
-            return node.preparation.check_model(request, bool(node.training.reporter.health.note_count))
+            return node.preparation.check_model(request, node.ingestion.snapshot)
         if isinstance(request, control.ConvertVersions):
             return node.preparation.convert_versions(request)
         if isinstance(request, control.ConfirmSession):

@@ -5,14 +5,13 @@ from typing import NamedTuple
 
 import safetensors.numpy
 
+from peermoe.clinic.local_spec import list_equivalent_model_ids
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.config import ClinicConfig
 from peermoe.data.exports import check_exports
-from peermoe.data.schema import bind_columns
 from peermoe.enrolment.stored_model import load_current_genesis
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.models import compute_model_id
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.migrations.served_bundle import convert_served_files
@@ -53,7 +52,7 @@ def export_stored_model(config: ClinicConfig, channel: Channel | None) -> FileCo
     """Raises InputError or RefusalError."""
     storage = ModelStorage(config, load_current_genesis(config))
     model = open_stored_model(config, storage, channel, _ROLLBACK_TIMEOUT_S)
-    return stream_dense_model(model.storage.definition.spec, model.storage.initial_digests, *model[1:])
+    return stream_dense_model(model.storage.spec, model.storage.initial_digests, *model[1:])
 
 
 def open_stored_model(
@@ -84,7 +83,7 @@ def _open_approved_model(storage: ModelStorage, releases: ReleaseStore, adoption
     for expert, blob in manifest.blobs.items():
         if releases.read_blob(blob.blob_digest) is None:
             raise _create_damage_error(expert)
-    storage = storage.open_model(manifest.model_id)
+    storage = storage.open_manifest_model(manifest)
     versions = storage.open_versions(releases, manifest.blobs)
     return StoredModel(storage, versions, manifest.load_personal(), adoption.promotion)
 
@@ -119,7 +118,7 @@ def _open_latest_model(config: ClinicConfig, storage: ModelStorage, timeout_s: f
 def _read_bundle(config: ClinicConfig, genesis: NetworkCreated) -> StoredBundle | None:
     directory = CacheDirectory(config.state_directory / BOUNDS_DIRECTORY_NAME)
     stored = read_stored_bundle(
-        directory, genesis.network, compute_model_id(genesis)
+        directory, genesis.network, list_equivalent_model_ids(genesis)
     ) or convert_served_files(config.state_directory, genesis.network)
     return stored if stored and stored.versions else None
 
@@ -132,9 +131,7 @@ def _fit_personal_parts(config: ClinicConfig, storage: ModelStorage, tensors: di
     """Releases up to 0.2.1 stored the weights and the fit separately."""
     if config.data_directory is None:
         return {}
-    spec = storage.definition.spec
-    note_format = bind_columns(config.notes, spec.get_columns())
-    notes = check_exports(config.data_directory, spec.labels, note_format).train
+    notes = check_exports(config.data_directory, storage.spec.labels, storage.note_format).train
     name = HOST_ENVIRONMENT.network.load_identity(config.credentials).name
     trainer = storage.definition.create_trainer(name)
     with redact_trainer_errors():

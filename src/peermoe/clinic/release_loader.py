@@ -1,5 +1,6 @@
 """Turns a release into this clinic's model of it: fetches the weights, and fits the personal parts."""
 
+import logging
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -9,17 +10,29 @@ import msgspec
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import compute_digest
 from peermoe.clinic.context import ClinicContext
-from peermoe.clinic.earlier_notes import convert_notes, convert_predictions, select_columns
+from peermoe.clinic.earlier_notes import (
+    align_notes,
+    convert_labels,
+    convert_predictions,
+    has_all_columns,
+    reread_exports,
+    select_columns,
+)
+from peermoe.clinic.local_spec import bind_spec, compute_settings_digest
 from peermoe.clinic.model_storage import ModelStorage
+from peermoe.clinic.release_settings import ReleaseSettings, read_release_settings, store_release_settings
 from peermoe.clinic.training import Training
 from peermoe.config import ClinicConfig
+from peermoe.data.exports import ExportSnapshot
 from peermoe.data.notes import Notes
 from peermoe.durations import HTTP_TIMEOUT_S, OPERATION_TIMEOUT_S
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.ledger.promotions import Promotion
+from peermoe.ledger.records import ModelDescription
 from peermoe.model.personalisation import fit_personal_parts
 from peermoe.model.prediction import Predictions, concatenate_predictions
+from peermoe.model.protocol import ModelSpec
 from peermoe.protocol.control import DescribeRelease, ReleaseBlob, ReleaseContents
 from peermoe.protocol.link import CompressedFrame, decompress_frame
 from peermoe.runtime.timeouts import limit_running_time
@@ -28,6 +41,8 @@ from peermoe.serving.prediction import redact_trainer_errors
 from peermoe.serving.release_store import RELEASE_DIRECTORY_NAME, Manifest, ReleaseStore, create_manifest
 from peermoe.serving.versions import Snapshot
 from peermoe.transport.endpoint import Peer
+
+logger = logging.getLogger(__name__)
 
 _EVALUATION_BATCH_LENGTH = 4096
 _CONTENTS_DECODER = msgspec.msgpack.Decoder(ReleaseContents)
@@ -45,6 +60,7 @@ class ReleaseLoader:
         self.worker = context.environment.create_worker("releases", 1, 10)
         self.relay_path: tuple[Peer, ...] = ()
         self._context = context
+        self._config = config
         self._storage = storage
         self._open_release = partial(storage.open_release, context.name, self.store)
         self._training = training
@@ -111,7 +127,8 @@ class ReleaseLoader:
         return contents
 
     async def _fetch_contents(self, name: str, contents: ReleaseContents) -> dict[int, ReleaseBlob]:
-        storage, blobs = await self._open_storage(contents.model_id), dict(contents.blobs)
+        model = await self.worker.run_function(self._storage.describe_release_model, contents.model_id)
+        storage, blobs = await self.worker.run_function(self._storage.open_model, model), dict(contents.blobs)
         self._model_ids[name] = contents.model_id
         for expert, blob in contents.blobs.items():
             if storage.genesis.model.seeded and blob.digest == storage.initial_digests[expert]:
@@ -121,9 +138,6 @@ class ReleaseLoader:
                 await self._fetch_blob(blob, size, Sources(self.relay_path, contents.holders[expert]))
         await self.worker.run_function(self.store.pin_release, name, blobs, self._release_names)
         return blobs
-
-    async def _open_storage(self, model_id: str) -> ModelStorage:
-        return await self.worker.run_function(self._storage.open_model, model_id)
 
     async def _store_initial_blob(self, storage: ModelStorage, expert: int, blob: ReleaseBlob) -> ReleaseBlob:
         """An expert that was never trained needs no copy of its weights."""
@@ -142,13 +156,72 @@ class ReleaseLoader:
         )
         await self.worker.run_function(self.store.write_blob, blob.blob_digest, content)
 
-    async def fit_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest:
-        """Fit the personal parts of a fetched release on the current notes."""
-        storage = await self._open_storage(model_id := self._model_ids.get(release, FOUNDING_MODEL_ID))
-        notes = self._training.ingestion.train_notes or Notes((), ())
-        notes = await self.worker.run_function(
-            convert_notes, notes, self._context.genesis.model, storage.genesis.model
+    async def refit_manifest(
+        self, release: str, blobs: dict[int, ReleaseBlob], digest: str
+    ) -> Manifest | None:
+        """Return None unless the fit has `digest`, which may be that of a manifest of format 1."""
+        for model, settings_digest in await self.worker.run_function(self._list_settings, release, digest):
+            manifest = await self.fit_manifest(release, blobs, model)
+            manifest = msgspec.structs.replace(manifest, settings_digest=settings_digest)
+            if manifest.compute_digest() == digest:
+                return manifest
+        return None
+
+    def _list_settings(self, release: str, digest: str) -> list[tuple[ModelDescription, str]]:
+        """Return each `model` and `settings_digest` that the manifest with `digest` can have had."""
+        for stored in read_release_settings(self._config):
+            if stored.model_digest == digest:
+                return [(stored.model, stored.settings_digest)]
+        describe_model = partial(self._storage.describe_release_model, self._get_model_id(release))
+        model, legacy = describe_model(), (describe_model(is_legacy=True), "")
+        current = model, compute_settings_digest(model.spec)
+        return [current] if current == legacy else [current, legacy]
+
+    def _get_model_id(self, release: str) -> str:
+        return self._model_ids.get(release, FOUNDING_MODEL_ID)
+
+    async def approve_manifest(self, manifest: Manifest) -> Manifest:
+        """Return the manifest as it is to be stored and served."""
+        manifest = await self.worker.run_function(self._storage.complete_manifest, manifest)
+        assert manifest.model
+        settings = ReleaseSettings(
+            manifest.compute_digest(), manifest.model_id, manifest.model, manifest.settings_digest
         )
+        await self.worker.run_function(store_release_settings, self._config, settings)
+        return msgspec.structs.replace(manifest, is_approved=True)
+
+    def _reread_exports(self, spec: ModelSpec) -> ExportSnapshot | None:
+        """Return None if the current notes have all that `spec` reads. Raises RefusalError."""
+        note_format, current = bind_spec(self._config, spec), self._training.ingestion.snapshot
+        directory, labels = self._config.data_directory, self._storage.spec.labels
+        if not (directory and current) or has_all_columns(self._storage.note_format, note_format):
+            return None
+        try:
+            return reread_exports(directory, labels, note_format, current)
+        except InputError as error:
+            # An error may quote a cell, so only the clinic's own log has it.
+            logger.warning("the exports do not fit the model of a release: %s", error)
+            raise RefusalError("missing_column", "an export lacks a column of a release") from None
+
+    def _select_columns(self, notes: Notes, spec: ModelSpec) -> Notes:
+        return select_columns(notes, self._storage.note_format, bind_spec(self._config, spec))
+
+    def _read_training_notes(self, spec: ModelSpec) -> Notes:
+        """Exports that no longer have a column still yield a fit, so that a release can be restored."""
+        notes = self._select_columns(self._training.ingestion.train_notes or Notes((), ()), spec)
+        with suppress(RefusalError):
+            notes = snapshot.train if (snapshot := self._reread_exports(spec)) else notes
+        return convert_labels(notes, self._storage.spec, spec)
+
+    async def fit_manifest(
+        self, release: str, blobs: dict[int, ReleaseBlob], model: ModelDescription | None = None
+    ) -> Manifest:
+        """Fit the personal parts of a fetched release on the current notes. `model` has their settings."""
+        model_id = self._get_model_id(release)
+        model = model or await self.worker.run_function(self._storage.describe_release_model, model_id)
+        settings_digest = compute_settings_digest(model.spec)
+        storage = await self.worker.run_function(self._storage.open_model, model)
+        notes = await self.worker.run_function(self._read_training_notes, storage.spec)
         texts, label_indices = notes.texts, notes.label_indices
         trainer = await self._training.run_trainer(
             lambda: storage.definition.create_trainer(self._context.name)
@@ -160,10 +233,11 @@ class ReleaseLoader:
             personal = fit_personal_parts(
                 trainer, texts, label_indices, load_tensors, self._is_training, prepared.adopt_notes
             )
-            return create_manifest(blobs, personal, bool(texts), model_id)
+            manifest = create_manifest(blobs, personal, bool(texts), model_id)
+            return msgspec.structs.replace(manifest, model=model, settings_digest=settings_digest)
 
         # A model's training code may use process-wide state, such as PyTorch's random generator.
-        return await self._training.run_trainer(fit_parts)
+        return self._storage.complete_manifest(await self._training.run_trainer(fit_parts))
 
     async def open_bundle(self, manifest: Manifest, on_damage: Callable[[], object]) -> Bundle | None:
         """Return None unless every blob is intact."""
@@ -177,11 +251,12 @@ class ReleaseLoader:
         return await self.predict_with_bundle(bundle, notes)
 
     async def predict_with_bundle(self, bundle: Bundle, notes: Notes) -> Predictions:
-        """The result has the current model's labels, whichever model `bundle` has."""
+        """`bundle` reads the test `notes` with its own columns. The result has the current labels."""
         current, spec = self._context.genesis.model, bundle.spec
 
         def predict_notes() -> Predictions:
-            texts = select_columns(notes.texts, current, spec)
+            selected, snapshot = self._select_columns(notes, spec), self._reread_exports(spec)
+            texts = (align_notes(selected, snapshot.test) if snapshot and snapshot.test else selected).texts
             with redact_trainer_errors():
                 parts = [
                     bundle.predict_notes(texts[start : start + _EVALUATION_BATCH_LENGTH])[1]
@@ -193,10 +268,7 @@ class ReleaseLoader:
 
     def filter_comparable(self, bundle: Bundle | None) -> Bundle | None:
         """Return `bundle` if it reads the current notes as they are, so that each round can score it."""
-        current = self._context.genesis.model
-        if bundle and (bundle.spec.labels, bundle.spec.get_columns()) == (
-            current.labels,
-            current.get_columns(),
-        ):
-            return bundle
-        return None
+        if bundle is None or bundle.spec.labels != self._storage.spec.labels:
+            return None
+        current, own = self._storage.note_format, bind_spec(self._config, bundle.spec)
+        return bundle if current.declarations == own.declarations and has_all_columns(current, own) else None

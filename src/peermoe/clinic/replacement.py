@@ -9,11 +9,13 @@ from peermoe.blobs.disk_limit import check_disk_limit
 from peermoe.blobs.messages import Priority, Sources
 from peermoe.blobs.store import Entry, Pin, compute_digest
 from peermoe.clinic.context import ClinicContext
+from peermoe.clinic.earlier_notes import reread_exports
 from peermoe.clinic.holder import Holder
+from peermoe.clinic.local_spec import create_current_spec
 from peermoe.clinic.model_storage import ModelStorage
 from peermoe.config import ClinicConfig
-from peermoe.data.exports import check_exports
-from peermoe.data.schema import bind_columns
+from peermoe.data.exports import ExportSnapshot
+from peermoe.data.schema import check_known_columns
 from peermoe.data.table import MissingHeaderError
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import InputError, RefusalError
@@ -39,7 +41,7 @@ def _load_storage(config: ClinicConfig, genesis: NetworkCreated) -> ModelStorage
     """Raises RefusalError, whose code tells the operator what this clinic lacks."""
     code = "bad_configuration"
     try:
-        bind_columns(config.notes, genesis.model.get_columns())
+        create_current_spec(config, genesis)
         code = "missing_code"
         storage = ModelStorage(config, genesis)
         with redact_trainer_errors():
@@ -63,11 +65,19 @@ class ModelPreparation:
     async def load_model(self, genesis: NetworkCreated) -> ModelStorage:
         return await self._worker.run_function(_load_storage, self._config, genesis)
 
-    async def check_model(self, request: CheckModel, has_notes: bool) -> None:
-        old, new = self._context.genesis.model, request.model.spec
-        await self.load_model(set_model(self._context.genesis, request.model))
-        if has_notes and (old.labels, old.get_columns()) != (new.labels, new.get_columns()):
-            await self._worker.run_function(self._check_exports, request)
+    async def check_model(self, request: CheckModel, snapshot: ExportSnapshot | None) -> None:
+        """`snapshot` has the clinic's current notes."""
+        genesis = self._context.genesis
+        try:
+            # Once the ledger has dropped the earlier models, their columns look like misspelt ones.
+            check_known_columns(self._config.notes, [request.model.spec.get_columns()])
+        except InputError as error:
+            raise RefusalError("bad_configuration", str(error)) from None
+        storage = await self.load_model(set_model(genesis, request.model))
+        old, new = genesis.model, request.model.spec
+        is_changed = (old.labels, old.get_columns()) != (new.labels, new.get_columns())
+        if is_changed and snapshot and snapshot.train.texts:
+            await self._worker.run_function(self._check_exports, storage, snapshot)
 
     async def convert_versions(self, request: ConvertVersions) -> Conversions:
         context, conversions = self._context, []
@@ -93,12 +103,11 @@ class ModelPreparation:
             )
         return Conversions(conversions)
 
-    def _check_exports(self, request: CheckModel) -> None:
+    def _check_exports(self, storage: ModelStorage, snapshot: ExportSnapshot) -> None:
         """An error may quote a cell, so only the clinic's own log has it."""
-        spec, config = request.model.spec, self._config
-        assert config.data_directory
+        assert self._config.data_directory
         try:
-            check_exports(config.data_directory, spec.labels, bind_columns(config.notes, spec.get_columns()))
+            reread_exports(self._config.data_directory, storage.spec.labels, storage.note_format, snapshot)
         except InputError as error:
             logger.warning("the exports do not fit the proposed model: %s", error)
             if isinstance(error, MissingHeaderError):

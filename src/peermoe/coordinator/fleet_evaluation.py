@@ -4,12 +4,18 @@ import asyncio
 from collections.abc import Collection, Iterable
 from typing import Final, TypeVar
 
+import msgspec
+
 from peermoe.coordinator.release_gate import list_regressions
 from peermoe.coordinator.service import CoordinatorService
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
+from peermoe.ledger.state import LedgerState
 from peermoe.model.evaluation import OutcomeCounts, PairedCounts, sum_outcomes
-from peermoe.protocol.control import CheckModel, CompareRelease, EvaluateRelease
+from peermoe.protocol.control import CheckModel, CompareRelease, ConfirmSession, EvaluateRelease
 from peermoe.protocol.reports import FleetEvaluation, ReleaseScore
+from peermoe.runtime.tasks import discard_futures
+from peermoe.transport.connection import Connection
 
 _MAX_LISTED_COUNT: Final = 10
 
@@ -27,7 +33,7 @@ async def call_clinics(
     connections = dict(service.get_sessions().connections)
     answers, failures = dict[str, T](), dict[str, RefusalError | str]()
     # A clinic that imports a new model's libraries holds the GIL, and answers no probe meanwhile.
-    is_watched = not isinstance(request, CheckModel)
+    is_probed = not isinstance(request, CheckModel)
 
     async def call_clinic(name: str) -> None:
         if name not in connections:
@@ -35,7 +41,7 @@ async def call_clinics(
             return
         try:
             async with asyncio.timeout(timeout_s) as timeout:
-                answers[name] = await connections[name].call_peer(request, answer_type, is_watched=is_watched)
+                answers[name] = await _call_clinic(connections[name], request, answer_type, is_probed)
         except RefusalError as error:
             failures[name] = error
         except OSError:
@@ -43,6 +49,19 @@ async def call_clinics(
 
     await asyncio.gather(*map(call_clinic, sorted(names)))
     return dict(sorted(answers.items())), dict(sorted(failures.items()))
+
+
+async def _call_clinic(
+    connection: Connection, request: msgspec.Struct, answer_type: type[T], is_probed: bool
+) -> T:
+    """A watched call would fail after a stall of 0.3 s, and so leave a busy clinic out of the gate."""
+    call = asyncio.ensure_future(connection.call_peer(request, answer_type, is_watched=False))
+    try:
+        while is_probed and not (await asyncio.wait([call], timeout=OPERATION_TIMEOUT_S))[0]:
+            await connection.call_within(ConfirmSession(), OPERATION_TIMEOUT_S)
+        return await call
+    finally:
+        discard_futures([call])
 
 
 async def evaluate_fleet(
@@ -61,12 +80,12 @@ async def evaluate_fleet(
 async def compare_releases(
     service: CoordinatorService, release: str, clinics: Collection[str] | None, timeout_s: float
 ) -> dict[str, str]:
-    """Raise RefusalError if `release` is worse than the approved ones of `clinics`, or by default of all.
+    """Raise RefusalError unless `release` is no worse than the approved ones of `clinics`, by default all.
 
     Return why some of them have not compared it.
     """
     state = service.get_view().state
-    state.releases.get_release(release)
+    subjects = _list_subjects(state, release)
     names = state.list_clinics().intersection(clinics or state.joined_sequences)
     names = {name for name in names if state.promotions.needs_comparison(name, release)}
     request = CompareRelease(release, state.genesis.model.list_urgent_indices())
@@ -79,7 +98,23 @@ async def compare_releases(
             + (f"; and {unlisted_count} more" if unlisted_count else "")
             + ". --force promotes it nevertheless",
         )
-    return _describe_failures(failures)
+    absences = _describe_failures(failures)
+    if subjects != _list_subjects(service.get_view().state, release):
+        raise RefusalError("not_evaluated", f"release {release} or a promotion changed during the comparison")
+    if names and not counts:
+        causes = ", ".join(sorted(set(absences.values()))[:_MAX_LISTED_COUNT])
+        raise RefusalError(
+            "not_evaluated",
+            f"no clinic has compared release {release} with the approved one "
+            f"({causes}). --force promotes it nevertheless",
+        )
+    return absences
+
+
+def _list_subjects(state: LedgerState, release: str) -> tuple[object, ...]:
+    """Return what a comparison is about. A release's name can be deleted and used again."""
+    index = state.promotions
+    return state.releases.get_release(release).created_at, index.default, dict(index.by_clinic)
 
 
 def _describe_failures(failures: dict[str, RefusalError | str]) -> dict[str, str]:

@@ -21,10 +21,14 @@ from peermoe.ledger.state import LedgerState
 
 logger = logging.getLogger(__name__)
 
-_PREFIX: Final = "scheduled-"
 # Of its releases, besides the promoted ones. An operator can return to them.
 _KEPT_COUNT: Final = 4
 _COMPARISON_TIMEOUT_S: Final = 600.0
+
+
+def format_scheduled_name(round_number: int) -> str:
+    """An operator cannot give a release this name in this round, so it identifies the policy's."""
+    return f"scheduled-{round_number}"
 
 
 class PromotionPolicy:
@@ -48,7 +52,7 @@ class PromotionPolicy:
         """Take at most one step. Raises RefusalError."""
         state, config = self._service.get_view().state, self._config
         index, releases = state.promotions, state.releases.by_name
-        names = [name for name in releases if name.startswith(_PREFIX)]
+        names = [name for name, release in releases.items() if name == format_scheduled_name(release.round)]
         # The first promotion is an operator's, and so is the end of a promotion for single clinics.
         if state.is_paused or not index.default:
             return
@@ -57,16 +61,20 @@ class PromotionPolicy:
             return
         name = min(trial_names) if is_trial else [index.default.release, *names][-1]
         due_at = releases[name].created_at + max(config.interval_s, 2 * config.trial_s * is_trial)
-        if is_trial and self._has_trial_ended(state, name, now):
+        is_withdrawn = releases[name].round <= index.rollback_round
+        has_new_round = state.round_number > max(releases[name].round, index.rollback_round)
+        if is_trial and is_withdrawn:
+            self._end_trial(state, f"a rollback has withdrawn {name}")
+        elif is_trial and self._has_trial_ended(state, name, now):
             await self._promote_release(name, (), now)
-        elif now >= due_at and state.round_number > releases[name].round and not is_trial:
-            self._candidate = f"{_PREFIX}{state.round_number}"
+        elif now >= due_at and has_new_round and not is_trial:
+            self._candidate = format_scheduled_name(state.round_number)
             self._send_event(events.ReleaseRequested(self._candidate), "the schedule")
             for old_name in sorted(set(names[:-_KEPT_COUNT]) - index.list_releases()):
                 self._send_event(events.ReleaseDeletionRequested(old_name), "it has expired")
         elif now >= due_at and is_trial:
             self._end_trial(state, f"a first clinic has not adopted {name}")
-        elif name == self._candidate:
+        elif name == self._candidate and not is_withdrawn:
             self._candidate = ""
             await self._promote_release(name, config.first_clinics, now)
 
@@ -80,7 +88,7 @@ class PromotionPolicy:
         """Every clinic compares it, before the trial and again after it. Empty `clinics` means all."""
         view = self._service.get_view()
         index = view.state.promotions
-        promotions = index.default, dict(index.by_clinic)
+        decisions = index.default, dict(index.by_clinic), index.rollback_round
         try:
             _check_inputs(view.state, name)
             absences = await compare_releases(self._service, name, None, _COMPARISON_TIMEOUT_S)
@@ -89,7 +97,11 @@ class PromotionPolicy:
         except RefusalError as error:
             refusal = error
         core = self._service.get_core()
-        if core.view is not view or promotions != (index.default, index.by_clinic):
+        if core.view is not view or decisions != (index.default, index.by_clinic, index.rollback_round):
+            return
+        if view.state.is_paused:
+            # It is compared again after the pause.
+            self._candidate = name if clinics else ""
             return
         if refusal:
             logger.warning("the policy does not promote %s: %s", name, refusal)

@@ -11,6 +11,7 @@ from peermoe.coordinator.attribution import read_attribution, send_operator_even
 from peermoe.coordinator.conversions import ConversionCalls
 from peermoe.coordinator.core import events
 from peermoe.coordinator.fleet_evaluation import compare_releases, evaluate_fleet
+from peermoe.coordinator.promotion_policy import format_scheduled_name
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.errors import RefusalError
@@ -119,6 +120,8 @@ class ReleaseApi:
     @Operation("Keep the current model under a name", answer=ReleaseView, body=_NewRelease)
     async def _create_release(self, request: web.Request) -> web.Response:
         name = (await decode_body(request, _NewRelease)).name
+        if name == format_scheduled_name(self._service.get_view().state.round_number):
+            raise RefusalError("name_in_use", f"the name {name!r} is reserved for the promotion policy")
         send_operator_event(self._service, request, events.ReleaseRequested(name))
         return await self._answer_after_commit(_describe_release(self._service.get_view().state, name))
 

@@ -20,7 +20,7 @@ from peermoe.ledger.models import compute_model_id, describe_model, find_model, 
 from peermoe.ledger.records import ModelDescription, ReleaseCreated
 from peermoe.ledger.state import LedgerState
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
-from peermoe.model.conversion import assign_term_indices, check_replaceable, check_units
+from peermoe.model.conversion import assign_term_indices, check_filter, check_replaceable, check_units
 from peermoe.protocol.byte_limits import check_model_size
 from peermoe.protocol.control import CheckModel
 
@@ -101,6 +101,7 @@ class ReplacementApi:
         old, spec = view.state.genesis.model, model.spec
         try:
             check_replaceable(old, spec)
+            check_filter(old, spec)
             check_units(old, spec)
             if spec.term_indices != (expected := assign_term_indices(old, spec).term_indices):
                 raise InputError(f"term_indices is {spec.term_indices}; expected {expected}")

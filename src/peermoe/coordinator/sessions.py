@@ -223,8 +223,11 @@ class Sessions:
 
     async def _send_model(self, connection: Connection) -> None:
         message = self._core.view.describe_model(connection.identity.name)
+        # A clinic that cannot load the model gets no Welcome, but still serves its approved release.
+        token_set = self._core.view.state.api_tokens.create_set(connection.identity.name)
         try:
             await self._wait_for_commit()
+            connection.send_notification(link.ApiTokens(token_set))
             connection.send_notification(link.CompressedFrame(link.compress_frame([message])))
         except RefusalError:
             connection.abort()

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import msgspec
 
 from peermoe.columns import Column, Note
-from peermoe.columns.declaration import apply_local_declarations, parse_declaration
+from peermoe.columns.declaration import apply_local_declarations
 from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
 from peermoe.data.bound_format import BoundFormat, get_declarations
@@ -58,18 +58,58 @@ def bind_columns(note_format: NoteFormat, columns: Sequence[Column | str]) -> Bo
     return BoundFormat(**fields)
 
 
-def remove_other_columns(note_format: NoteFormat, columns: Sequence[str]) -> NoteFormat:
-    """A clinic's settings may name columns that the model of an earlier release lacks."""
-    names, (first, *others) = set(map(normalise_name, columns)), note_format.text_columns
+def bind_model_columns(
+    note_format: NoteFormat, columns: Sequence[Column], fhir_sources: Sequence[str] = ()
+) -> BoundFormat:
+    """Return how one of a clinic's models reads every record, whether of an export, a request or a hook.
+
+    A release's `columns` and `fhir_sources` have the settings of its fit. Those apply to each column for
+    which `note_format`, which describes today's records, has none.
+    """
+    note_format = remove_other_columns(note_format, columns)
+    unmapped = [item.name for item in columns if not select_sources(note_format.fhir_sources, [item.name])]
+    sources = (*note_format.fhir_sources, *select_sources(fhir_sources, unmapped))
+    return bind_columns(msgspec.structs.replace(note_format, fhir_sources=sources), columns)
+
+
+def select_sources(fhir_sources: Sequence[str], columns: Iterable[str]) -> tuple[str, ...]:
+    names = set(map(normalise_name, columns))
+    return tuple(entry for entry in fhir_sources if normalise_name(entry.rpartition("=")[0]) in names)
+
+
+def remove_other_columns(note_format: NoteFormat, columns: Sequence[Column]) -> NoteFormat:
+    """A clinic's settings may name the columns of its other models."""
+    if not columns:
+        return note_format
+    names, (first, *others) = [column.name for column in columns], note_format.text_columns
+    text_columns = (first, *(item for item in others if normalise_name(item) in map(normalise_name, names)))
     return msgspec.structs.replace(
         note_format,
-        text_columns=(first, *(name for name in others if not names or normalise_name(name) in names)),
-        columns=tuple(
-            text
-            for text in note_format.columns
-            if not names or normalise_name(parse_declaration(text).name) in names
-        ),
+        text_columns=expand_explicit_columns(text_columns, names) if others else text_columns,
+        columns=tuple(text for text in note_format.columns if _declares_column(text, columns)),
+        fhir_sources=select_sources(note_format.fhir_sources, [note_format.label_column, first, *names]),
     )
+
+
+def _declares_column(declaration: str, columns: Sequence[Column]) -> bool:
+    try:
+        apply_local_declarations(columns, [declaration])
+    except InputError:
+        return False
+    return True
+
+
+def check_known_columns(note_format: NoteFormat, models: Sequence[Sequence[Column]]) -> None:
+    """Raises InputError for a column or a unit that fits none of `models`, whose first is the current."""
+    formats = [remove_other_columns(note_format, columns) for columns in models if columns]
+    first, *others = note_format.text_columns
+    unknown = msgspec.structs.replace(
+        note_format,
+        text_columns=(first, *(name for name in others if all(name not in f.text_columns for f in formats))),
+        columns=tuple(text for text in note_format.columns if all(text not in f.columns for f in formats)),
+    )
+    if models[0]:
+        bind_columns(unknown, models[0])
 
 
 def expand_explicit_columns(text_columns: Sequence[str], columns: Sequence[str]) -> tuple[str, ...]:

@@ -44,6 +44,7 @@ def create_restored_genesis(network: str, export_file: Path, settings: ModelSett
         spec,
         seeded=False,
         is_restored=True,
+        fhir_sources=msgspec.UNSET,
         vocabulary=vocabulary,
         columns=file.spec.columns,
         declarations=file.read_declared_spec().remove_local_units().declarations,

@@ -58,6 +58,7 @@ STATUS_BY_CODE = {
     "approved_only": 409,
     "release_promoted": 409,
     "release_worse": 409,
+    "not_evaluated": 409,
     "replacement_blocked": 409,
     "training_stopped": 409,
     "unknown_base": 409,

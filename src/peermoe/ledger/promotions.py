@@ -31,6 +31,8 @@ class PromotionIndex(msgspec.Struct):
     replaced: dict[str, set[str]] = {}
     # Whether the promotion policy has made the last promotion.
     is_last_scheduled: bool = False
+    # Of the last rollback or conversion, which has withdrawn the weights of every earlier release.
+    rollback_round: int = -1
 
     def needs_comparison(self, clinic: str, release: str) -> bool:
         """Whether the clinic has an approved release, and `release` was never approved for it."""

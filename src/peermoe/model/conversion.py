@@ -16,6 +16,7 @@ from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Vector
 from peermoe.model.registry import PACKAGED_MODELS
 from peermoe.model.transformer.options import MODEL_NAME as TRANSFORMER_MODEL
 from peermoe.model.transformer.options import TERM_WEIGHTS
+from peermoe.text import Vocabulary
 
 # With another value, the same weight stands for another feature.
 FEATURE_OPTIONS: Final = ("bigrams", "stems", "numbers", "negation", "encoder_digest", "shared_initial_codes")
@@ -152,6 +153,13 @@ def check_units(old: ModelSpec, new: ModelSpec) -> None:
                 f"{previous.format_declaration()!r}, and clinics send their numbers in that unit; "
                 "repeat that declaration. A clinic declares another unit in `columns` under [notes]"
             )
+
+
+def check_filter(old: ModelSpec, new: ModelSpec) -> None:
+    if (old.vocabulary or Vocabulary()).is_closed and not (new.vocabulary or Vocabulary()).is_closed:
+        raise InputError(
+            'only a clinic can turn its name filter off, with vocabulary = "none" in clinic.toml'
+        )
 
 
 def check_replaceable(*specs: ModelSpec) -> None:

@@ -75,6 +75,8 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     # For each of `columns[1:]`, the number from which the shipped models derive its terms, and so its
     # weights. Unset, it is the column's position; see `conversion.assign_term_indices`.
     term_indices: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    # A clinic's `COLUMN=SOURCE` entries for `columns[1:]`. Set only in its releases, and so in their exports.
+    fhir_sources: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # True if version 0 is the export of an earlier network, and therefore trained.
     is_restored: bool | msgspec.UnsetType = msgspec.UNSET
     # True if `model replace` has appended further labels to an acuity scale.

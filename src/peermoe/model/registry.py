@@ -144,10 +144,8 @@ def load_model(
     return FilteredModel(_create_model(spec, factory), spec)
 
 
-def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
-    # Only its factory computes version 0 of a seeded custom model. A PyTorch model is not seeded.
-    if config.role == "storage" and (spec.name in PACKAGED_MODELS or not spec.seeded):
-        return StorageModel(spec)
+def apply_clinic_settings(spec: ModelSpec, config: ClinicConfig) -> ModelSpec:
+    """Return `spec` with the clinic's vocabulary and units. Raises InputError."""
     network = spec.vocabulary or Vocabulary()
     vocabulary = add_column_names(spec, config.notes.text_columns[1:]).vocabulary or network
     if config.vocabulary is not None:
@@ -155,7 +153,18 @@ def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
     if vocabulary != network or not vocabulary.is_closed:
         # A network that starts from this clinic's export must tell the clinic's setting from the network's.
         spec = msgspec.structs.replace(spec, vocabulary=msgspec.structs.replace(vocabulary, network=network))
-    spec = spec.apply_local_units(config.notes.columns)
+    return spec.apply_local_units(config.notes.columns)
+
+
+def load_clinic_model(spec: ModelSpec, config: ClinicConfig) -> Model:
+    return load_local_model(apply_clinic_settings(spec, config), config)
+
+
+def load_local_model(spec: ModelSpec, config: ClinicConfig) -> Model:
+    """`spec` has the clinic's settings already."""
+    # Only its factory computes version 0 of a seeded custom model. A PyTorch model is not seeded.
+    if config.role == "storage" and (spec.name in PACKAGED_MODELS or not spec.seeded):
+        return StorageModel(spec)
     if spec.privacy:
         import_opendp()
     if spec.name in PACKAGED_MODELS:
@@ -231,6 +240,7 @@ def describe_spec_mismatch(expected: ModelSpec, actual: ModelSpec) -> str | None
         columns=actual.columns or expected.columns,
         declarations=expected.declarations,
         term_indices=expected.term_indices,
+        fhir_sources=expected.fhir_sources,
         extends_acuity=expected.extends_acuity,
     )
     code_mismatch = None

@@ -1,6 +1,7 @@
 """`POST /v1/predict`, as a clinic and `peermoe serve` both answer it."""
 
 import asyncio
+import functools
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from typing import Annotated, Any
 
@@ -14,10 +15,10 @@ from peermoe.data.schema import (
     JsonRecord,
     JsonText,
     bind_columns,
+    bind_model_columns,
     check_columns,
     expand_explicit_columns,
     join_records,
-    remove_other_columns,
 )
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import (
@@ -163,9 +164,10 @@ class PredictionApi:
         self._delegate_request = delegate_request
         self._get_spec = get_spec
         self._select_stale = select_stale
-        self._note_format = note_format or NoteFormat()
-        columns = get_spec("latest").get_columns()
-        self._bound_formats = {columns: bind_columns(self._note_format, columns)}
+        self._bind_columns = functools.cache(
+            functools.partial(bind_model_columns, note_format or NoteFormat())
+        )
+        self._get_note_format(get_spec("latest"))
         self._select_served = select_bundle
         self._large_request_lock = asyncio.Lock()
 
@@ -252,10 +254,7 @@ class PredictionApi:
         return texts
 
     def _get_note_format(self, spec: ModelSpec) -> NoteFormat:
-        if (columns := spec.get_columns()) not in self._bound_formats:
-            note_format = remove_other_columns(self._note_format, spec.columns or ())
-            self._bound_formats[columns] = bind_columns(note_format, columns)
-        return self._bound_formats[columns]
+        return self._bind_columns(spec.get_columns(), spec.fhir_sources or ())
 
     @Operation(
         "The labels and the columns",

@@ -1,14 +1,17 @@
 """Serves an exported model file through the prediction API, without any other node."""
 
+import contextlib
 import hashlib
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 
 from peermoe.config import ApiConfig, NoteFormat
+from peermoe.data.schema import remove_other_columns
 from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response
@@ -17,7 +20,7 @@ from peermoe.http_api.server import HttpServer
 from peermoe.http_api.tokens import Scope, TokenStore
 from peermoe.ledger.promotions import Promotion
 from peermoe.ledger.records import format_expert
-from peermoe.model.export import OfflineModel
+from peermoe.model.export import ModelFile, OfflineModel
 from peermoe.model.protocol import FROZEN, SHARED
 from peermoe.protocol.answers import Channel
 from peermoe.runtime.process import run_process
@@ -48,7 +51,16 @@ class OfflineServer:
         encoder_directory: Path | None = None,
         note_format: NoteFormat | None = None,
         vocabulary: Path | None = None,
+        local_columns: Sequence[str] = (),
     ) -> None:
+        """`note_format` and `vocabulary` are a clinic's, whose current model may be another."""
+        with contextlib.closing(ModelFile(model_file)) as file:
+            if note_format:
+                note_format = remove_other_columns(note_format, file.spec.get_columns())
+                local_columns = (*note_format.columns, *local_columns)
+                note_format = msgspec.structs.replace(note_format, columns=local_columns)
+            # An approved release has the filter of its fit.
+            vocabulary = None if file.promotion else vocabulary
         self._note_format = note_format
         self._record_versions: Callable[[], None] = lambda: None
         column_names = note_format.text_columns[1:] if note_format else ()
@@ -58,7 +70,7 @@ class OfflineServer:
             encoder_directory,
             vocabulary,
             column_names,
-            note_format.columns if note_format else (),
+            local_columns,
         )
         self._versions = {
             expert: ServedVersion(
@@ -67,8 +79,8 @@ class OfflineServer:
             for expert in (SHARED, *range(model.spec.expert_count))
         }
         model.close()
-        with model_file.open("rb") as file:
-            self._sha256 = hashlib.file_digest(file, "sha256").hexdigest()
+        with model_file.open("rb") as content:
+            self._sha256 = hashlib.file_digest(content, "sha256").hexdigest()
         self._path = model_file.absolute()
         self._predictor = Predictor(HOST_ENVIRONMENT)
 

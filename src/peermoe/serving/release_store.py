@@ -21,6 +21,7 @@ from peermoe.blobs.store import compute_digest
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.models import FOUNDING_MODEL_ID
 from peermoe.ledger.promotions import Adoption
+from peermoe.ledger.records import ModelDescription
 from peermoe.model.personalisation import encode_personal_parts
 from peermoe.model.protocol import Tensors
 from peermoe.protocol.control import ReleaseBlob
@@ -29,6 +30,7 @@ from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file, read_json_file
 
 RELEASE_DIRECTORY_NAME = "releases"
+MANIFEST_FORMAT_VERSION = 2
 _ADOPTION_NAME = "v1.adoption.json"
 _UNDATED_NAME_PATTERN = re.compile(r"v1\.\w+\.\w+\.(unfitted-)?\d\.manifest")
 _DIGEST_LENGTH = 64
@@ -51,6 +53,13 @@ class Manifest(msgspec.Struct, frozen=True):
     # The release's, which does not enter the digest either. None if a clinic or coordinator ran 0.2.0.
     created_at: float | None = None
     model_id: str = FOUNDING_MODEL_ID
+    # Format 1 lacks these. `model` has the clinic's units, FHIR sources and vocabulary.
+    model: ModelDescription | None = None
+    # So that a clinic which has lost both its disk and one of those settings cannot repeat the digest.
+    settings_digest: str = ""
+    # Whether the clinic has served it. A return to the release is not compared, and so must serve this fit.
+    is_approved: bool = False
+    format_version: int = 1
 
     def matches_creation_time(self, created_at: float | None) -> bool:
         if created_at is None:
@@ -66,7 +75,8 @@ class Manifest(msgspec.Struct, frozen=True):
         )
 
     def compute_digest(self) -> str:
-        return compute_digest((compute_release_key(self.blobs) + self.model_id).encode() + self.personal)
+        key = compute_release_key(self.blobs) + self.model_id + self.settings_digest
+        return compute_digest(key.encode() + self.personal)
 
     def load_personal(self) -> Tensors:
         return safetensors.numpy.load(self.personal)

@@ -1,5 +1,6 @@
 """The last bundle of the channel `latest`, for a restart and an offline export: `served/v1.bundle`."""
 
+from collections.abc import Container
 from typing import Final
 
 import msgspec
@@ -29,8 +30,8 @@ class StoredBundle(msgspec.Struct, frozen=True):
 
 
 def read_stored_bundle(
-    directory: CacheDirectory, network: str, model_id: str = FOUNDING_MODEL_ID
+    directory: CacheDirectory, network: str, model_ids: Container[str] = (FOUNDING_MODEL_ID,)
 ) -> StoredBundle | None:
     """Return None if the file is missing, damaged or from another network or model."""
     stored = read_record(directory, BUNDLE_FILE_NAME, StoredBundle)
-    return stored if stored and (stored.network, stored.model_id) == (network, model_id) else None
+    return stored if stored and stored.network == network and stored.model_id in model_ids else None

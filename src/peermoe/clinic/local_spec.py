@@ -1,0 +1,92 @@
+"""A model as one clinic reads records for it: with the clinic's units, FHIR sources and filter."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from peermoe.blobs.store import compute_digest
+from peermoe.columns import Column
+from peermoe.config import ClinicConfig
+from peermoe.data.bound_format import BoundFormat
+from peermoe.data.schema import bind_model_columns, check_known_columns, remove_other_columns, select_sources
+from peermoe.ledger.models import compute_model_id, get_founding_model, set_model
+from peermoe.ledger.records import NetworkCreated
+from peermoe.model.conversion import keeps_weights
+from peermoe.model.protocol import ModelSpec
+from peermoe.model.registry import apply_clinic_settings
+from peermoe.text import Vocabulary
+
+
+def restrict_vocabulary(spec: ModelSpec, genesis: NetworkCreated) -> ModelSpec:
+    """A clinic has joined with the founding model's filter, which only its own setting can weaken."""
+    given, founding = (item.vocabulary or Vocabulary() for item in (spec, get_founding_model(genesis).spec))
+    if not founding.is_closed or (given.is_closed and {*given.additions} <= {*founding.additions}):
+        return spec
+    additions = {*founding.additions}.intersection(given.additions if given.is_closed else founding.additions)
+    return msgspec.structs.replace(spec, vocabulary=Vocabulary(additions=tuple(sorted(additions))))
+
+
+def create_local_spec(spec: ModelSpec, config: ClinicConfig) -> ModelSpec:
+    """Apply the settings that concern `spec`'s columns. Raises InputError."""
+    notes = remove_other_columns(config.notes, spec.get_columns())
+    return apply_clinic_settings(spec, msgspec.structs.replace(config, notes=notes))
+
+
+def create_current_spec(config: ClinicConfig, genesis: NetworkCreated) -> ModelSpec:
+    """Raises InputError, also for a setting of a column that no model of `genesis` has."""
+    specs = (genesis.model, *(model.spec for model in genesis.earlier_models or ()))
+    check_known_columns(config.notes, [spec.get_columns() for spec in specs])
+    return create_local_spec(restrict_vocabulary(genesis.model, genesis), config)
+
+
+def bind_spec(config: ClinicConfig, spec: ModelSpec) -> BoundFormat:
+    return bind_model_columns(config.notes, spec.get_columns(), spec.fhir_sources or ())
+
+
+def create_release_spec(
+    spec: ModelSpec, config: ClinicConfig, current: ModelSpec, served_specs: Sequence[ModelSpec]
+) -> ModelSpec:
+    """Return the local `spec` with its FHIR sources.
+
+    `config` may no longer name a column that `current` lacks. Its settings then are those of the first of
+    `served_specs` that has it.
+    """
+    columns, sources = list(spec.get_columns()[1:]), list[str]()
+    for index, column in enumerate(columns):
+        matches = (
+            (served, earlier)
+            for served in served_specs
+            for earlier in served.get_columns()[1:]
+            if earlier.format_declaration() == column.format_declaration()
+        )
+        is_removed = column.format_declaration() not in map(Column.format_declaration, current.get_columns())
+        if is_removed and (match := next(matches, None)):
+            columns[index] = column if column.local_unit else match[1]
+            sources += select_sources(match[0].fhir_sources or (), [column.name])
+    if columns != list(spec.get_columns()[1:]):
+        spec = msgspec.structs.replace(spec, declarations=tuple(columns))
+    bound = bind_model_columns(config.notes, spec.get_columns(), sources)
+    fhir_sources = select_sources(bound.fhir_sources, [column.name for column in columns])
+    return msgspec.structs.replace(spec, fhir_sources=fhir_sources or msgspec.UNSET)
+
+
+def compute_settings_digest(spec: ModelSpec) -> str:
+    """Empty without settings of the clinic's own. A column may later get another unit or source."""
+    sources, vocabulary = spec.fhir_sources or (), spec.vocabulary or Vocabulary()
+    settings = (
+        [column.name for column in spec.get_columns() if column.local_unit],
+        [name for name in spec.columns or () if select_sources(sources, [name])],
+        [vocabulary.is_closed, *vocabulary.additions] if vocabulary.network else [],
+    )
+    return compute_digest(msgspec.json.encode(settings)) if any(settings) else ""
+
+
+def list_equivalent_model_ids(genesis: NetworkCreated) -> set[str]:
+    """Return those of the current model, and of earlier ones with only other training settings."""
+    current = genesis.model
+    return {compute_model_id(genesis)} | {
+        compute_model_id(set_model(genesis, model))
+        for model in genesis.earlier_models or ()
+        if msgspec.structs.replace(model.spec, options=current.options) == current
+        and keeps_weights(model.spec, current)
+    }
