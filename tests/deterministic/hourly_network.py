@@ -139,7 +139,7 @@ class HourlyNetwork:
         """
         node, opened_at = find_active(self), self.world.now
         core = node.service.get_core()
-        number = core.view.state.round_number + 1
+        number = core.view.state.next_round_number
         node.process.run_function(core.send_event, RoundRequested(number))
         if fault_delay_s is None:
             self.run_until(lambda: core.view.get_progress().phase == "merging")

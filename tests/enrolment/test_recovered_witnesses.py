@@ -67,3 +67,18 @@ def test_recovery_with_a_replacement_and_an_old_disk_waits_for_the_last_copy(tmp
         deployment.start_node(holder)
         deployment.wait_for_ready(COORDINATOR)
         assert get_token_status(deployment, COORDINATOR, token) == 401
+
+
+def test_member_takes_over_a_witness_with_labels_that_the_restored_coordinator_does_not_know(tmp_path):
+    with Deployment(tmp_path, "--witnesses", 3, "--round-interval", 3600, clinic_count=4) as deployment:
+        deployment.start_founders(3)
+        *_, lost_host, new_host = deployment.clinic_names
+        deployment.join_clinic(new_host, deployment.invite_clinics(new_host)[new_host])
+        backup = create_backup(deployment, "backup")
+        # As after `model replace --labels`, which only the witnesses' ledger records.
+        (tmp_path / "data" / new_host / "new.csv").write_text("text,label\n" + "fever,direct\n" * 500)
+        for name in (COORDINATOR, lost_host):
+            deployment.kill_node(name)
+        restore_backup(deployment, backup)
+        assign_witness(deployment, "witness-3", new_host, "--recover")
+        deployment.wait_for_ready(COORDINATOR)

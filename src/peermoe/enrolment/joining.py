@@ -24,7 +24,7 @@ from peermoe.enrolment.invitation import Invitation, decode_token
 from peermoe.enrolment.messages import EnrolmentReply, EnrolmentRequest, IssuedCertificate, NetworkDescription
 from peermoe.enrolment.restoration import check_initial_model
 from peermoe.enrolment.storage_address import check_storage_peer
-from peermoe.enrolment.stored_model import store_current_genesis
+from peermoe.enrolment.stored_model import load_current_genesis, store_current_genesis
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.models import get_founding_record
 from peermoe.ledger.witness import create_founding_witness, mark_key_change
@@ -96,11 +96,14 @@ def _create_config(directory: Path, site: SiteOptions, network: NetworkDescripti
 def _check_site(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> None:
     check_config(config)
     check_storage_peer(config)
-    if site.labels is not None and tuple(site.labels) != spec.labels:
-        raise InputError(f"the labels are {list(site.labels)}, but this network's are {list(spec.labels)}")
     if site.model and site.model != spec.name and not {site.model, spec.name}.isdisjoint(PACKAGED_MODELS):
         raise InputError(f"the model is {site.model!r}, but this network's is {spec.name!r}")
     load_clinic_model(spec, config)
+
+
+def _check_notes(site: SiteOptions, config: ClinicConfig, spec: ModelSpec) -> None:
+    if site.labels is not None and tuple(site.labels) != spec.labels:
+        raise InputError(f"the labels are {list(site.labels)}, but this network's are {list(spec.labels)}")
     note_format = bind_columns(config.notes, spec.get_columns())
     if config.data_directory:
         notes = check_exports(config.data_directory, spec.labels, note_format).train
@@ -204,8 +207,14 @@ def join_network(directory: Path, token: str, site: SiteOptions) -> JoinResult:
     )
     ca_certificate = ssl.DER_cert_to_PEM_cert(invitation.ca_certificate).encode()
     _check_directory(config, invitation, ca_certificate)
-    _check_site(site, config, network.genesis.model)
-    check_disk_limit(config, UpdateCodec(network.genesis.model, network.genesis.encoding))
+    # A coordinator that waits for this witness may know only an earlier model than the network's.
+    genesis = network.genesis
+    if invitation.is_recovery and was_enrolled:
+        genesis = max(genesis, load_current_genesis(config), key=lambda item: len(item.earlier_models or ()))
+    _check_site(site, config, genesis.model)
+    if not invitation.is_recovery:
+        _check_notes(site, config, genesis.model)
+    check_disk_limit(config, UpdateCodec(genesis.model, genesis.encoding))
     # A member may have deleted the export since peers hold it.
     if config.initial_model_file and not was_enrolled:
         check_initial_model(config.initial_model_file, network.genesis)

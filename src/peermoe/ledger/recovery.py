@@ -205,9 +205,10 @@ class Recovery:
 
     def _must_wait(self) -> bool:
         replies, get_domain = self._replies, self.state.domains.get_witness_domain
-        # A guess at the witnesses is checked against the newest log, which its quorum must then include.
-        is_guess = self._poll and not _has_quorums(self.state.membership, self._promises, replies)
-        if is_guess and max(map(self._last_batches.__getitem__, replies)) < max(self._last_batches.values()):
+        # Otherwise each attempt could adopt the same older log, and be misled by its witnesses or domains.
+        if self._poll and max(map(self._last_batches.__getitem__, replies)) < max(
+            self._last_batches.values()
+        ):
             return True
         if not replies.keys() >= set(self.connected) and (
             self.awaits_all

@@ -1,0 +1,209 @@
+"""No sequence gap, old domain or empty witness makes the ledger lose a committed record unnoticed."""
+
+import itertools
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import pytest
+
+from peermoe.coordinator.replica import Replica
+from peermoe.ledger.batch import SequenceGapError, create_genesis_batch, encode_payload, replay_batches
+from peermoe.ledger.log import LOG_SCHEMA, LogPosition, _compute_checksum
+from peermoe.ledger.records import PLACEHOLDER_PREFIX, ClinicJoined
+from peermoe.ledger.recovery import Recovery
+from peermoe.ledger.stored_copy import ARCHIVE_NAME, read_stored_state
+from peermoe.ledger.witness import Append, Promise, Witness
+from peermoe.storage.database import open_database
+from tests.ledger.builders import create_genesis
+from tests.ledger.test_replication import (
+    GENESIS,
+    NAMES,
+    STATE,
+    Writer,
+    create_empty_witness,
+    create_witness,
+    exchange_requests,
+    read_log,
+)
+
+EAST, NORTH, WEST = "abc", "def", "ghi"
+ALL = EAST + NORTH + WEST
+
+
+def copy_witness(witness):
+    """As a new process on a copy of the disk."""
+    database = sqlite3.connect(":memory:")
+    database.deserialize(witness.log._database.serialize())
+    return Witness(database)
+
+
+class Domains:
+    """Nine witnesses in three domains, and the writer of their first epoch."""
+
+    def __init__(self):
+        self.witnesses = {name: create_witness() for name in ALL}
+        self._tail = [create_genesis_batch(create_genesis(ALL))]
+        self.writer = Writer(self.witnesses, ALL, Recovery(replay_batches(self._tail), self._tail, "first"))
+        for domain in (EAST, NORTH, WEST):
+            for name in domain:
+                self.writer.append_record(ClinicJoined(clinic=name, key=name, domain=domain, witness=name))
+        assert self.writer.replicate_log(ALL)
+        self._tail, self._nonces = list(self.writer.batches), map(str, itertools.count())
+
+    def copy_disks(self, names):
+        return {name: copy_witness(self.witnesses[name]) for name in names}
+
+    def restart_witnesses(self, disks):
+        self.witnesses.update(disks)
+        for name in disks:
+            self.writer.replication.handle_failure(name)
+
+    def recover_log(self, names):
+        recovery = Recovery(replay_batches(self._tail), self._tail, next(self._nonces))
+        return exchange_requests(recovery, self.witnesses, names)
+
+    def start_writer(self, names):
+        return Writer(self.witnesses, names, self.recover_log(names))
+
+
+@pytest.fixture
+def domains():
+    return Domains()
+
+
+@pytest.fixture
+def witnesses():
+    return {name: create_witness() for name in NAMES}
+
+
+def test_recovery_waits_while_a_restarted_domain_may_hide_a_commit(domains):
+    old_disks = domains.copy_disks(EAST)
+    assert domains.writer.commit_join("x", EAST + "de")
+    domains.restart_witnesses(old_disks)
+    recovery = domains.recover_log(EAST + "f" + WEST)
+    assert (recovery.is_waiting, recovery.epoch) == (True, 0)
+    assert "x" in Writer(domains.witnesses, EAST + "ef" + WEST, recovery).state.joined_sequences
+
+
+def test_unproven_log_is_adopted_only_on_request_and_is_marked(domains):
+    domains.restart_witnesses(domains.copy_disks(EAST))
+    recovery = domains.recover_log(EAST + WEST)
+    recovery.stop_waiting(EAST + WEST)
+    writer = Writer(domains.witnesses, EAST + WEST, recovery)
+    assert not recovery.is_proven_for(writer.state)
+    doubt = recovery.describe_doubt(writer.state.membership)
+    assert doubt.startswith("no answer: d, e, f; restarted, perhaps from an old disk: a, b, c")
+    assert writer.commit_join("x", EAST + WEST)
+
+
+@pytest.mark.parametrize(
+    ("restarted", "answering"), [("", NORTH + WEST), ("dg", NORTH + WEST), (ALL, ALL), (ALL, ALL[1:])]
+)
+def test_lost_domain_or_restart_of_all_needs_no_consent(domains, restarted, answering):
+    domains.restart_witnesses(domains.copy_disks(restarted))
+    assert domains.start_writer(answering).commit_join("x", answering)
+
+
+def test_restarted_domain_counts_in_full_once_it_is_confirmed(domains):
+    domains.restart_witnesses(domains.copy_disks(EAST))
+    assert domains.writer.replicate_log(ALL)
+    assert domains.start_writer(EAST + WEST).commit_join("x", EAST + "gh")
+
+
+def test_old_domain_does_not_give_one_epoch_to_two_coordinators(domains):
+    old_disks = domains.copy_disks(EAST)
+    first = domains.recover_log(EAST + NORTH)
+    domains.restart_witnesses(old_disks)
+    second = domains.recover_log(EAST + WEST)
+    assert first.adopted
+    assert not second.adopted
+    assert exchange_requests(second, domains.witnesses, ALL).epoch > first.epoch
+
+
+def test_old_domain_does_not_reactivate_a_superseded_coordinator(domains):
+    old_disks, replication = domains.copy_disks(EAST), domains.writer.replication
+    assert domains.start_writer(EAST + NORTH).commit_join("x", EAST + NORTH)
+    domains.restart_witnesses(old_disks)
+    poll = replication.start_poll()
+    assert not domains.writer.commit_join("y", EAST + WEST)
+    assert replication.confirmed_poll < poll
+    assert not domains.writer.replicate_log(ALL)
+    assert replication.is_fenced
+
+
+@pytest.mark.parametrize(("empty_names", "is_proven"), [("ab", True), ("abc", False), ("abcde", False)])
+def test_answers_of_all_witnesses_prove_nothing_if_a_majority_is_empty(empty_names, is_proven):
+    keys = {name: f"{PLACEHOLDER_PREFIX}{name}" for name in NAMES}
+    tail = [create_genesis_batch(msgspec.structs.replace(create_genesis(NAMES), witnesses=keys))]
+    witnesses = {name: create_witness() for name in NAMES}
+    assert Writer(witnesses, NAMES, Recovery(replay_batches(tail), tail, "first")).commit_join("x", NAMES)
+    witnesses |= {name: create_empty_witness() for name in empty_names}
+    recovery = exchange_requests(Recovery(replay_batches(tail), tail, "second"), witnesses, NAMES)
+    assert (bool(recovery.adopted), recovery.is_waiting) == (is_proven, not is_proven)
+
+
+def fork_ledger(witnesses):
+    """Return the writer of a longer log, which only `e` keeps, and that of a fork from four old disks."""
+    first = Writer(witnesses)
+    assert first.commit_join("kept", NAMES)
+    old_disks = {name: copy_witness(witnesses[name]) for name in "abcd"}
+    assert all(first.commit_join(name, NAMES) for name in "xyz")
+    witnesses.update(old_disks, e=copy_witness(witnesses["e"]))
+    return first, Writer(witnesses, "abcd")
+
+
+def test_witness_keeps_committed_batches_until_their_loss_is_accepted(witnesses):
+    first, fork = fork_ledger(witnesses)
+    assert fork.commit_join("new", NAMES)
+    assert read_log(witnesses["e"]) == first.batches
+    assert fork.replication.conflicts == {"e": first.state.joined_sequences["y"]}
+    fork.replication.accept_losses(fork.replication.epoch)
+    assert fork.replicate_log(NAMES)
+    assert read_log(witnesses["e"]) == fork.batches
+
+
+def test_standby_keeps_committed_batches_until_their_loss_is_accepted(witnesses):
+    first, fork = fork_ledger(witnesses)
+    assert fork.commit_join("new", "abcd")
+    last = first.batches[-1]
+    position = LogPosition(1, last.index, last.epoch, last.compute_hash())
+    assert not fork.replication.check_standby(position, last.last_sequence)
+    for tail, expected in ((first.batches, last), (first.batches[:3], None)):
+        recovery = exchange_requests(Recovery(STATE, tail, str(len(tail))), witnesses, "abcd")
+        assert recovery.find_replaced_batch() == expected
+    fork.replication.accept_losses(fork.replication.epoch)
+    assert fork.replication.check_standby(position, last.last_sequence)
+
+
+@pytest.mark.parametrize("offset", [-1, 1])
+def test_batch_that_does_not_continue_the_sequence_is_refused_at_every_step(witnesses, offset):
+    writer = Writer(witnesses)
+    assert writer.replicate_log(NAMES)
+    payload = encode_payload([ClinicJoined(clinic="x", key="x")])
+    with pytest.raises(SequenceGapError):
+        writer.replication.append_batch(payload, writer.state.sequence + 1 + offset)
+    valid = writer.replication.append_batch(payload, writer.state.sequence + 1)
+    batch = msgspec.structs.replace(valid, last_sequence=valid.last_sequence + offset)
+    for batches in ([batch], [writer.batches[-1], batch]):
+        assert not witnesses["a"].handle_request(Append(1, batches, False)).is_accepted
+    with pytest.raises(SequenceGapError):
+        replay_batches([*writer.batches, batch])
+    with pytest.raises(SequenceGapError):
+        Replica(None, list(writer.batches)).adopt_log([*writer.batches, batch])
+    assert witnesses["a"].handle_request(Append(1, [valid], False)).is_accepted
+
+
+def test_log_of_schema_4_is_read_and_migrated(tmp_path):
+    path, state = tmp_path / ARCHIVE_NAME, (1, 7, "nonce", 1, 1)
+    with closing(open_database(path, LOG_SCHEMA[:4], is_durable=True)) as database, database:
+        row = GENESIS.compute_hash(), msgspec.msgpack.encode(GENESIS)
+        database.execute("INSERT INTO batches VALUES (1, 1, ?, x'', ?)", row)
+        database.execute("DELETE FROM log_state")
+        database.execute(
+            "INSERT INTO log_state VALUES (?, ?, ?, ?, ?, ?)", (*state, _compute_checksum(state))
+        )
+    assert read_stored_state(tmp_path) == STATE
+    with closing(open_database(path, LOG_SCHEMA, is_durable=True)) as database:
+        reply = Witness(database).handle_request(Promise(0, ""))
+    assert (reply.promised_epoch, reply.is_voter, reply.position.last_index) == (7, True, 1)
