@@ -155,7 +155,7 @@ def test_failover_never_changes_the_unit_of_a_number(
     def call_node(index, *_):
         if index in failed_indices:
             raise ssl.SSLCertVerificationError("certificate has expired")
-        units = list_input_units([column if index else column.apply_local_unit(local_unit)])
+        units = list_input_units((column if index else column.apply_local_unit(local_unit),))
         return msgspec.json.encode({"predictions": [], "shared_version": 1, "units": units}), {}
 
     client = Client(URLS, "token")

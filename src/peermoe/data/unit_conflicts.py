@@ -1,5 +1,6 @@
 """Finds numbers without a unit that two clinics would read differently."""
 
+import functools
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
@@ -8,7 +9,8 @@ from peermoe.columns.cells import insert_unit, parse_cell
 from peermoe.columns.quantities import identify_column, remove_separators
 
 
-def list_input_units(columns: Iterable[Column]) -> dict[str, str]:
+@functools.lru_cache(maxsize=64)
+def list_input_units(columns: tuple[Column, ...]) -> dict[str, str]:
     """Return the unit of a number that has none, for each column in which clinics may differ in that."""
     units = {}
     for column in columns:

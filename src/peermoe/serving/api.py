@@ -11,6 +11,7 @@ from aiohttp import web
 from peermoe.blobs.codec import Buffer
 from peermoe.columns import Note
 from peermoe.config import NoteFormat
+from peermoe.data.bound_format import get_declarations
 from peermoe.data.schema import (
     JsonRecord,
     JsonText,
@@ -20,6 +21,7 @@ from peermoe.data.schema import (
     expand_explicit_columns,
     join_records,
 )
+from peermoe.data.unit_conflicts import list_input_units
 from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import (
     create_json_response,
@@ -209,7 +211,10 @@ class PredictionApi:
         try:
             bundle, is_stale = await self._select_bundle(body)
             texts = await self._collect_texts(body, bundle.spec)
-            return await self._predictor.predict_texts(texts, bundle, is_stale if body.allow_stale else None)
+            units = list_input_units(get_declarations(self._get_note_format(bundle.spec)))
+            return await self._predictor.predict_texts(
+                texts, bundle, is_stale if body.allow_stale else None, units
+            )
         except RefusalError as error:
             if not (self._delegate_request and error.code == "catching_up"):
                 raise

@@ -2,13 +2,12 @@
 
 import contextlib
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 import msgspec
 
 from peermoe.columns import Note, count_characters
-from peermoe.data.unit_conflicts import list_input_units
 from peermoe.environment import Environment
 from peermoe.errors import RefusalError, log_redacted_error
 from peermoe.model.protocol import SHARED
@@ -52,9 +51,13 @@ class Predictor:
         ]
 
     async def predict_texts(
-        self, texts: Sequence[Note], bundle: Bundle, is_stale: bool | None = None
+        self,
+        texts: Sequence[Note],
+        bundle: Bundle,
+        is_stale: bool | None = None,
+        units: Mapping[str, str] = {},
     ) -> list[bytes]:
-        """Return the JSON answer in parts. It omits an `is_stale` of None."""
+        """Return the JSON answer in parts. It omits an `is_stale` of None, and empty `units`."""
         parts = [b'{"predictions":[']
         for batch, cost in _split_batches(texts):
             worker = self._workers[bisect_left(_COST_LIMITS, cost) if len(batch) == len(texts) else -1]
@@ -66,7 +69,7 @@ class Predictor:
         fields: dict[str, object] = {"shared_version": bundle.get_version(SHARED), "channel": bundle.channel}
         if bundle.promotion:
             fields["release"] = bundle.promotion.release
-        if units := list_input_units(bundle.spec.get_columns()):
+        if units:
             fields["units"] = units
         if is_stale is not None:
             fields["is_stale"] = is_stale
