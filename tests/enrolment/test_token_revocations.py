@@ -31,9 +31,10 @@ def scoped_file(tmp_path):
 
 
 def synchronise_tokens(store, index):
-    for record in index.list_missing_records(store.read_token_set(), "north"):
+    file_set = store.read_importable_set(index.create_set("north"))
+    for record in index.list_missing_records(file_set, "north"):
         index.add_record(record)
-    assert not index.list_missing_records(store.read_token_set(), "north")
+    assert not index.list_missing_records(file_set, "north")
     store.confirm_tokens(index.create_set("north"))
 
 
@@ -51,6 +52,19 @@ def test_a_repeated_revocation_covers_a_token_that_only_a_newer_backup_has(store
     scoped_file.write_bytes(newer_backup)
     synchronise_tokens(store, index)
     assert store.find_token(rotated.encode()) is None
+
+
+def test_a_token_that_only_a_backup_has_is_revoked(store, scoped_file, tmp_path):
+    kept = store.create_token("kept", SCOPES).encode()
+    synchronise_tokens(store, index := TokenIndex())
+    unknown = store.create_token("ehr", SCOPES).encode()
+    backup = scoped_file.read_bytes()
+    _revoke_clinic_token(store, Mock(), "ehr")
+    shutil.rmtree(tmp_path / "state")
+    (tmp_path / "state").mkdir()
+    scoped_file.write_bytes(backup)
+    synchronise_tokens(store, index)
+    assert (store.find_token(unknown), store.find_token(kept).name) == (None, "kept")
 
 
 def test_a_token_created_after_a_restore_survives_every_earlier_revocation(store, scoped_file):

@@ -77,19 +77,20 @@ class TokenRevocations:
         async with self._lock:
             ledger_set = self._require_ledger_set()
             try:
-                file_set = await self._run_function(self._file.read_token_set)
+                file_set = await self._run_function(self._file.read_importable_set, ledger_set)
             except InputError as error:
                 raise RefusalError("corrupt_file", str(error)) from error
             try:
                 if ledger_set.import_file(file_set) != ledger_set:
                     await self._commit_file(file_set)
             finally:
-                await self._update_file()
+                await self._update_file(file_set)
 
-    async def _update_file(self) -> None:
+    async def _update_file(self, file_set: TokenSet) -> None:
         """`token list` and `peermoe serve` read only the file."""
+        revocations = self._require_ledger_set().merge_set(file_set.select_revocations())
         try:
-            await self._run_function(self._file.confirm_tokens, self._require_ledger_set())
+            await self._run_function(self._file.confirm_tokens, revocations)
         except InputError as error:
             logger.error("cannot store the ledger's revocations of API tokens: %s", error)
 

@@ -1,5 +1,6 @@
 """Writes a node's configuration as commented TOML."""
 
+import stat
 from pathlib import Path
 from typing import Any, Final
 
@@ -88,10 +89,11 @@ def write_config(path: Path, config: NodeConfig) -> None:
     # In TOML, plain keys must precede all tables.
     keys = sorted(fields, key=lambda key: isinstance(fields[key], dict))
     entries = filter(None, (_render_entry(key, fields[key]) for key in keys))
-    replace_file(path, "\n".join(entries).encode(), 0o644)
+    # Only the owner may read it, because an operator may add a `sql_url` with a password.
+    replace_file(path, "\n".join(entries).encode())
 
 
 def append_table(path: Path, key: str, section: Section) -> None:
-    """Appending keeps the operator's own edits and comments."""
+    """Appending keeps the operator's own edits, comments and permissions."""
     entry = _render_entry(key, _convert_to_builtins(section, path.parent))
-    replace_file(path, f"{read_text(path)}\n{entry}".encode(), 0o644)
+    replace_file(path, f"{read_text(path)}\n{entry}".encode(), stat.S_IMODE(path.stat().st_mode))

@@ -43,6 +43,20 @@ class ConfirmedTokenStore(TokenStore):
             )
         return token
 
+    def read_importable_set(self, ledger_set: TokenSet) -> TokenSet:
+        """Return the file's set, in which each token that only a backup has is revoked.
+
+        The ledger has never known such a token, so no revocation since the backup can have named it.
+        """
+        with lock_path(self._path.parent):
+            file_set = self.read_token_set()
+            known = self._select_confirmed(file_set.tokens).keys() | ledger_set.tokens.keys()
+        unknown = [token for digest, token in file_set.tokens.items() if digest not in known]
+        revoked = {t.identifier: t.name for t in unknown if t.identifier and not ledger_set.is_revoked(t)}
+        for name in revoked.values():
+            logger.warning("the token %r is only in a backup, and is revoked; create it again", name)
+        return file_set.merge_set(TokenSet(revoked=revoked))
+
     def confirm_tokens(self, ledger_set: TokenSet) -> None:
         self.add_revocations(ledger_set)
         with lock_path(self._path.parent):
