@@ -16,13 +16,14 @@ from functools import partial
 from typing import Any
 
 from tests.deterministic.domain_schedule import run_domain_schedule
+from tests.deterministic.layout_schedule import run_layout_schedule
 from tests.deterministic.ledger_schedule import run_ledger_schedule
 from tests.deterministic.mutations import MUTATIONS, apply_mutation
 from tests.deterministic.operator_schedule import run_operator_schedule
 from tests.deterministic.replacement_schedule import ReplacementSchedule
 from tests.deterministic.system_schedule import EXCLUSIVE_ACTIONS, FAULT_NAMES, VARIANTS, run_system_schedule
 
-_KINDS = ("ledger", "system", "operator", "replacement", "domains")
+_KINDS = ("ledger", "system", "operator", "replacement", "domains", "layouts")
 
 Outcome = tuple[int, Counter[str], str | None]
 
@@ -37,6 +38,8 @@ def run_schedule(
                 counts = run_ledger_schedule(seed)
             elif kind == "domains":
                 counts = run_domain_schedule(seed)
+            elif kind == "layouts":
+                counts = run_layout_schedule(seed)
             elif kind == "operator":
                 counts = run_operator_schedule(seed)
             elif kind == "replacement":
@@ -96,6 +99,7 @@ def main() -> None:
         "--replacement", type=int, default=0, help="the number of those that replace the model"
     )
     parser.add_argument("--domains", type=int, default=0, help="the number of those that lose whole domains")
+    parser.add_argument("--layouts", type=int, default=0, help="the number of those on other domain layouts")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument(
         "--faults",

@@ -12,7 +12,6 @@ from peermoe.blobs.store import Pin
 from peermoe.config import RoundConfig
 from peermoe.coordinator.core import batches, events, placement
 from peermoe.coordinator.core.machine import CoordinatorMachine
-from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.ledger import records
 from peermoe.ledger.state import create_state
 from peermoe.masking.norms import SKETCH_BYTES
@@ -54,7 +53,7 @@ class MaskedNetwork(Driver):
         held, key = list(self.reports[name].values()), name.encode().ljust(32)
         address = None if name in self.outbound_names else f"{name}:1"
         hello = control.Hello(None, address, 100.0, 100.0, self.genesis.model, True, held)
-        hello = replace(hello, unmasking_key=key, domain=self.domains.get(name))
+        hello = replace(hello, unmasking_key=key, share_key=address and key, domain=self.domains.get(name))
         self.send_event(events.SessionOpened(name, f"key-{name}", hello))
 
     def advance_time(self, duration_s):
@@ -76,7 +75,7 @@ class MaskedNetwork(Driver):
         self.reports[name][held.pin] = held
         self.send_messages(name, held)
 
-    def declare_contribution(self, author, key_holders=None, norm=1.0, label="", unit=2.0**-12):
+    def declare_contribution(self, author, key_holders=None, norm=1.0, label="", unit=2.0**-12, key_hints=()):
         head = self.state.get_head(self.state.get_lineage(author, 0))
         if key_holders is None:
             key_holders = [peer.name for peer in self.get_latest(control.Assignment)[author].holders[0]]
@@ -85,7 +84,10 @@ class MaskedNetwork(Driver):
         declaration = replace(declaration, masking=masking, norm=norm)
         pin = declaration.get_pin(author)
         self.reports[author][pin] = control.Held(pin, known_seeds=7)
-        self.send_messages(author, control.Declare(declaration, True, False, round=self.state.round_number))
+        message = control.Declare(
+            declaration, True, False, round=self.state.round_number, key_hints=key_hints
+        )
+        self.send_messages(author, message)
         return declaration
 
     def report_shares(self, author, declaration, positions, sketch=bytes(SKETCH_BYTES)):
@@ -183,21 +185,6 @@ def test_save_survives_the_loss_of_the_authors_domain():
     assert network.list_records(records.ContributionSaved)
 
 
-def test_save_without_a_domain_is_under_replicated_once_that_domain_is_reachable():
-    network = MaskedNetwork(domains="xxyyzz")
-    for name in ("c4", "c5"):
-        network.send_messages(name, control.Unreachable(tuple(network.names[:4])))
-    network.advance_time(1)
-    network.save_contributions(["c0"], ["c1", "c2"])
-    assert (network.state.domains.missing, network.view.list_under_replicated()) == ({"z"}, [])
-    for name in ("c4", "c5"):
-        network.send_messages(name, control.Unreachable(()))
-    network.advance_time(2)
-    assert network.view.list_under_replicated() == ["c0:0:0"]
-    (assigned,) = network.list_records(records.KeyShareAssigned)
-    assert (network.domains[assigned.clinic], assigned.share_index) == ("z", 2)
-
-
 def test_understated_norms_are_refused_and_status_names_their_author(network):
     for index, code in enumerate(["invalid_delta", "invalid_delta", "repeatedly_refused"]):
         declaration = network.declare_contribution("c0", HOLDERS, norm=0.001, label=index)
@@ -249,34 +236,6 @@ def test_tiny_contribution_has_no_coefficient_above_1_and_is_summed_only_if_need
     ]
     assert len(coefficients) == author_count and 0 < min(coefficients) <= max(coefficients) <= 1
     assert sum(value > 0.1 for value in coefficients[1:]) == unaffected_count
-
-
-def test_domain_that_reconnects_first_gets_two_key_shares_only_if_no_other_returns():
-    def request_holders():
-        network.announce_experts(network.names)
-        return [peer.name for peer in network.get_latest(control.Assignment)["c0"].holders[0]]
-
-    network = MaskedNetwork(domains="xxxyyzz")
-    network.names = network.names[:3]
-    network.start_coordinator()
-    assert len(request_holders()) == 1
-    network.advance_time(OPERATION_TIMEOUT_S)
-    assert sorted(request_holders()) == ["c1", "c2"]
-
-
-def test_domain_gets_two_key_shares_only_if_the_others_stay_absent():
-    def request_holders():
-        network.announce_experts(network.names)
-        return [peer.name for peer in network.get_latest(control.Assignment)["c0"].holders[0]]
-
-    network = MaskedNetwork(domains="xxxyyzz")
-    network.advance_time(OPERATION_TIMEOUT_S)
-    network.names, absent_names = network.names[:3], network.names[3:]
-    for name in absent_names:
-        network.set_liveness(name, False)
-    assert len(request_holders()) == 1
-    network.advance_time(OPERATION_TIMEOUT_S)
-    assert sorted(request_holders()) == ["c1", "c2"]
 
 
 def test_first_round_gives_no_domain_two_key_shares():
@@ -430,6 +389,10 @@ def test_batch_with_a_destroyed_term_is_retired_whole(sealed):
     for name in ("c0", "c3", "c4"):
         sealed.reports[name] = {pin: held for pin, held in sealed.reports[name].items() if pin.clinic != "c0"}
     sealed.start_coordinator()
+    # They get the blob again, but have new keys.
+    for name in ("c3", "c4"):
+        assert sealed.view.list_lost() == []
+        sealed.report_blob(name, control.Held(sealed.get_latest(control.SendShare)["c5"].pin, size=900))
     assert sealed.view.list_lost() == ["c0:0:0"]
     for _ in range(10):
         sealed.announce_experts([])

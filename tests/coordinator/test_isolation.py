@@ -15,5 +15,9 @@ def test_every_author_keeps_two_holders():
     assert len(find_isolated_clinics(dict.fromkeys(INBOUND, INBOUND), INBOUND)) == len(INBOUND) - 3
 
 
+def test_one_of_three_holders_is_isolated_if_the_others_reach_each_other():
+    assert find_isolated_clinics({"a": "bc", "b": "a"}, list("abc")) == {"a"}
+
+
 def test_outbound_clinics_decide_between_two_equal_sides():
     assert find_isolated_clinics({"a": "cd", "b": "cd", "outbound": "ab"}, list("abcd")) <= {"a", "b"}

@@ -129,9 +129,10 @@ def _check_restored_release(schedule, name):
 
 
 def _list_deficits(schedule, nodes):
-    """Name each unmerged contribution and retained version with fewer than two copies on `nodes`."""
+    """Name each unmerged contribution and retained version that `nodes` have in fewer than two domains."""
     nodes = [node for node in nodes if node.name not in schedule.oracle.revoked]
-    digests = [{pin.digest for pin in node.pins} for node in nodes]
+    digests = {node.name: {pin.digest for pin in node.pins} for node in nodes}
+    count_domains = schedule.oracle.privacy.domains.count_domains
     return {
         identity
         for identity, (saved, _) in schedule.oracle.pending.items()
@@ -139,7 +140,8 @@ def _list_deficits(schedule, nodes):
     } | {
         f"version {version.version} of expert {version.expert}"
         for version in _list_retained(schedule)
-        if any(sum(digest in held for held in digests) < 2 for digest in _list_digests(schedule, version))
+        for digest in _list_digests(schedule, version)
+        if count_domains(name for name, held in digests.items() if digest in held) < 2
     }
 
 
@@ -199,7 +201,9 @@ def _start_count_check(schedule):
             limit = max(limit for limit in deficits_by_resume_time if limit <= world.now)
             running = [node for node in resume_times if resume_times[node] <= world.now]
             deficits = deficits_by_resume_time[limit] & _list_deficits(schedule, running)
-            assert not deficits, f"P1: the count is 0, but {sorted(deficits)} lack two running holders"
+            assert not deficits, (
+                f"P1: the count is 0, but {sorted(deficits)} lack running holders in two domains"
+            )
 
     coordinator.process.run_function(coordinator.process.create_task, check_count()).add_done_callback(
         lambda task: task.cancelled() or task.exception() is None or world.errors.append(task.exception())

@@ -80,8 +80,36 @@ DOMAIN_BUGS = {
     "domain-set-keeps-assignments": SourceEdit(
         f"{_CORE}.machine.renew_advance_assignments", "if member.is_connected and", "if False and"
     ),
+}
+_LAYOUT = f"{_CORE}.domains.FailureDomains._update_layout"
+# For the schedules of `layout_schedule.py`.
+LAYOUT_BUGS = {
+    "undeclared-nodes-disable-domain-rules": SourceEdit(
+        _LAYOUT, "if is_divided", "if is_divided and len(set(self._index.by_clinic.values())) > 1"
+    ),
+    "two-domains-read-updates": SourceEdit(
+        _LAYOUT, "if is_divided", "if is_divided and len(set(self._index.by_clinic.values())) != 2"
+    ),
     "first-domain-gets-two-shares": SourceEdit(
-        f"{_CORE}.placement.Placement.separate_shares", " or self._may_other_domain_return(ordered)", ""
+        _LAYOUT,
+        "if is_divided",
+        "if is_divided and (len(self._index.available) != 1 or len(self._index.missing) < 2)",
+    ),
+    "save-during-domain-outage": SourceEdit(
+        f"{_CORE}.domains.FailureDomains.list_reserve_holders",
+        "if not self.declared:",
+        "if not self.declared or self._index.missing:",
+    ),
+    "save-after-author-failure": SourceEdit(
+        f"{_CORE}.saves.SaveTracker._save_contribution", " or not member.is_live", ""
+    ),
+    "repair-assigns-duplicate-share": SourceEdit(
+        f"{_CORE}.key_shares._list_recipients", "is_distinct = ", "is_distinct = True or "
+    ),
+    "shared-version-in-one-domain": SourceEdit(
+        f"{_CORE}.machine.CoordinatorMachine._commit_shared_weights",
+        "self._fleet.domains.choose_holders(",
+        "(lambda names: tuple(self._fleet.domains.spread_names(names)[:2]))(",
     ),
 }
 # A sample that was fixed before any run. journal/operator-schedules.md has the rule that selected it.

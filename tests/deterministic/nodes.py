@@ -138,17 +138,6 @@ class Clinic(Node):
     def pins(self):
         return self.service.context.store.pins
 
-    def can_hold(self, healthy_s):
-        """Whether it is an inbound member that no fault has hit in the last `healthy_s` seconds."""
-        world, link = self._world, self.service.context.link
-        fault_ends = (
-            self.process.paused_until,
-            world.hung_until[self.name, "blob-writer"],
-            *(until for names, until in world.blocked_until.items() if self.name in names),
-        )
-        is_member = link.joined_sequence is not None and not (self.is_departing or self.is_unrepaired)
-        return self.config.listen_address and is_member and max(fault_ends) < world.now - healthy_s
-
     def copy_disk(self):
         """A restored blob is one file, without separate parts."""
         names = [path.name for path in self._blob_directory.iterdir() if not path.suffix]

@@ -44,6 +44,11 @@ def compute_merge_error(codec, expert, blobs, parent_digests, child_digests, ter
     return decode_version(*parent_digests) + change - decode_version(*child_digests)
 
 
+def _has_two_copies(seeds, get_domain):
+    """Whether each seed is in two domains. `seeds` has the indices at each clinic."""
+    return all(len({get_domain(name) for name in seeds if index in seeds[name]}) >= 2 for index in range(3))
+
+
 def get_blob_digest(version):
     return version.package_digest or version.digest
 
@@ -52,7 +57,7 @@ class Oracle:
     def __init__(self, genesis, nodes, blobs):
         """`nodes` maps a clinic's name to its Node; `blobs` maps a digest to every blob that has existed."""
         self.counts = Counter()
-        self.privacy = PrivacyOracle(self.counts, nodes)
+        self.privacy = PrivacyOracle(self.counts)
         self.records = {1: genesis}
         self.pending = {}
         self.revoked = set()
@@ -90,6 +95,8 @@ class Oracle:
         self._retired_ids = set()
         # (clinic, expert, content) -> the identity of that update, since the last rollback
         self._trained = {}
+        # digest of a masked contribution that repair has extended -> clinic -> the index of its share
+        self._share_indices = {}
 
     def get_head(self, lineage):
         """Return the head's number, digest and remainder digest."""
@@ -131,11 +138,15 @@ class Oracle:
         return get_pin(saved) in node.pins
 
     def survives_one_loss(self, nodes, saved):
-        """Whether two of `nodes` besides its author have a copy, and two have each of its seeds."""
-        seeds = (self.privacy.list_stored_seeds(node, get_pin(saved)) for node in nodes if saved.masking)
-        counts = Counter(index for indices in seeds for index in indices)
-        return sum(node.name != saved.clinic and self.has_copy(node, saved) for node in nodes) >= 2 and (
-            not saved.masking or min(counts[index] for index in range(3)) >= 2
+        """Whether two domains of `nodes` have a copy besides the author's own, and two have each seed."""
+        domains = self.privacy.domains
+        holders = [node.name for node in nodes if node.name != saved.clinic and self.has_copy(node, saved)]
+        return domains.count_domains(holders) >= 2 and (
+            not saved.masking
+            or _has_two_copies(
+                {node.name: self.privacy.list_stored_seeds(node, get_pin(saved)) for node in nodes},
+                domains.get_domain,
+            )
         )
 
     def _list_head_blobs(self):
@@ -161,7 +172,10 @@ class Oracle:
                 stored = (
                     self.privacy.list_stored_seeds(node, get_pin(saved)) for node in self._nodes.values()
                 )
-                assert len(set().union(*stored)) == 3, f"P1: a seed of {identity} is on no disk"
+                encrypted = (self.privacy.list_envelope_seeds(name, saved.digest) for name in self._nodes)
+                has_blob = any(self.has_copy(node, saved) for node in self._nodes.values())
+                seeds = set().union(*stored, *(encrypted if has_blob else ()))
+                assert len(seeds) == 3, f"P1: a seed of {identity} is on no disk"
 
     def _record_holders(self, record):
         return dict.fromkeys(record.holders, len(self.records))
@@ -252,6 +266,8 @@ class Oracle:
                 self._check_version(record)
             case records.BatchSealed():
                 self.privacy.add_batch(len(self.records), record, self.pending)
+            case records.KeyShareAssigned():
+                self._check_share_assignment(record)
             case records.RemainderLost() | records.ContributionLost():
                 raise AssertionError(f"P1: one failure lost a blob in {record}")
             case records.HoldersChanged() if record.contribution_id:
@@ -287,6 +303,7 @@ class Oracle:
 
     def _check_save(self, record):
         assert len(set(record.holders) - {record.clinic} - self.revoked) == 2, f"P1: bad holders in {record}"
+        assert self.privacy.domains.count_domains(record.holders) == 2, f"P6: one domain holds {record}"
         assert record.contribution_id not in self._saved_ids, f"P2: {record.contribution_id} is saved twice"
         bases = {(0, self._digests[record.expert, 0])}
         for version in self.chains[record.lineage]:
@@ -306,14 +323,40 @@ class Oracle:
         elif self._genesis.is_masked:
             assert record.masking and record.digest in self.privacy.contributions, f"P5: {record} is unmasked"
             is_exempt = any(node.is_unrepaired for node in self._nodes.values())
-            assert is_exempt or self.survives_one_loss(self._nodes.values(), record), (
-                f"P1: {record} lacks a seed"
-            )
+            assert is_exempt or self._has_protected_seeds(record), f"P6: {record} lacks a seed"
         if not record.is_external:
             self._check_training(record)
         self._saved.add(key)
         self._saved_ids.add(record.contribution_id)
         self.pending[record.contribution_id] = record, self._record_holders(record)
+
+    def _has_protected_seeds(self, record):
+        """With two domains besides the author's, its seeds survive any domain. An envelope then counts."""
+        seeds = {
+            name: self.privacy.list_stored_seeds(node, get_pin(record)) for name, node in self._nodes.items()
+        }
+        if not _has_two_copies(seeds, str):
+            return False
+        for name, indices in seeds.items():
+            indices |= self.privacy.list_envelope_seeds(name, record.digest)
+        domains = self.privacy.domains
+        return domains.count_other_domains(record.clinic) < 2 or _has_two_copies(seeds, domains.get_domain)
+
+    def _check_share_assignment(self, record):
+        """If all domains besides the author's had the same share, no repair could protect the third seed."""
+        saved, get_domain = self.pending[record.contribution_id][0], self.privacy.domains.get_domain
+        indices = self._share_indices.setdefault(
+            saved.digest, {name: position % 3 for position, name in enumerate(saved.masking.key_holders)}
+        )
+        shares = {
+            (get_domain(name), i)
+            for name, i in indices.items()
+            if get_domain(name) != get_domain(saved.clinic)
+        }
+        is_new_domain = get_domain(record.clinic) not in {get_domain(saved.clinic), *dict(shares)}
+        is_duplicate = is_new_domain and {index for _, index in shares} == {record.share_index}
+        assert not is_duplicate, f"P6: {record} repeats the only share outside the author's domain"
+        indices[record.clinic] = record.share_index
 
     def _check_training(self, record):
         """A synthetic update follows from its clinic, expert and round, so an equal one is a repeat."""
@@ -350,6 +393,8 @@ class Oracle:
         )
         if record.holders or not (is_seeded and isinstance(record, records.VersionRolledBack)):
             assert len(set(record.holders) - self.revoked) == 2, f"P1: bad holders in {record}"
+        if isinstance(record, records.VersionCommitted) and record.digest != parent_digest:
+            assert self.privacy.domains.count_domains(record.holders) == 2, f"P6: one domain holds {record}"
         # A version without contributions inherits its source's remainder, whatever its record says.
         remainder_digest = parent_remainder
         deferred = dict(self._deferred.get((record.expert, parent_version), {}))

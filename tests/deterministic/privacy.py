@@ -39,6 +39,8 @@ class Masked(NamedTuple):
     values: np.ndarray
     restriction: Restriction
     masked_at: float
+    # Of its envelopes, in their order.
+    holder_keys: list[bytes]
 
 
 def _get_node_name():
@@ -51,8 +53,8 @@ def _get_rank(rows, columns):
 
 
 class PrivacyOracle:
-    def __init__(self, counts, nodes):
-        self.domains = ShareDomains(nodes)
+    def __init__(self, counts):
+        self.domains = ShareDomains()
         # By the digest of the blob, whether or not it was saved.
         self.contributions = {}
         # contribution id -> the sequence of its batch; sequence -> the multiplier of each term's digest
@@ -93,6 +95,11 @@ class PrivacyOracle:
             index for index, seed in stored.items() if seed == self.contributions[pin.digest].seeds[index]
         }
 
+    def list_envelope_seeds(self, name, digest):
+        """Return the indices of the seeds that the member's current key decrypts from the blob."""
+        keys, key = self.contributions[digest].holder_keys, self.domains.share_keys.get(name)
+        return {(keys.index(key) + step) % 3 for step in (0, 1)} if key in keys else set()
+
     def check_histories(self):
         for name, known in self._known_seeds.items():
             for digest, item in self.contributions.items():
@@ -110,6 +117,7 @@ class PrivacyOracle:
 
     def _check_domains(self):
         for item in self.contributions.values():
+            self.domains.exempt_domain(item.restriction, item.author)
             readers = self.domains.list_readers(item.restriction, item.seeds, self._known_seeds)
             assert not readers, (
                 f"P5: the domain {readers[0]} has had two key shares of what {item.author} masked "
@@ -160,6 +168,7 @@ class PrivacyOracle:
                 values / 2**FRACTION_BITS,
                 self.domains.create_restriction(name),
                 asyncio.get_running_loop().time(),
+                blob.list_holder_keys(),
             )
             self._counts["restricted_domains"] += len(self.contributions[digest].restriction.members)
             self._digests_by_seed |= dict.fromkeys(seeds, digest)

@@ -1,16 +1,9 @@
-"""Decides which failure domains must not be able to unmask a contribution.
-
-The exception "unless no other domain can hold" is judged by the simulated machines, and not by the
-coordinator's opinion of them.
-"""
+"""The oracle's model of failure domains, and which of them must not be able to unmask a contribution."""
 
 from collections import defaultdict
 from typing import NamedTuple
 
 from peermoe.ledger import records
-
-# A clinic that no fault has hit for this long can hold a key share.
-_HEALTHY_S = 3.0
 
 
 class Restriction(NamedTuple):
@@ -21,10 +14,11 @@ class Restriction(NamedTuple):
 
 
 class ShareDomains:
-    def __init__(self, nodes):
-        self._nodes = nodes
-        self._configured, self._assigned = {}, {}
-        # By clinic: its domain, and the sequence of that domain's last change.
+    def __init__(self):
+        # By inbound member that is not being revoked.
+        self.share_keys = {}
+        self._configured, self._assigned, self._members = {}, {}, set()
+        # By clinic, also after its revocation: its domain, and the sequence of that domain's last change.
         self._domains, self._change_sequences = {}, {}
         self._opening_sequences, self._known_sequences = {}, {}
 
@@ -32,17 +26,36 @@ class ShareDomains:
         match record:
             case records.RoundOpened():
                 self._opening_sequences[record.round] = sequence
-            case records.ClinicJoined():
-                self._configured[record.clinic] = record.domain
+            case records.ClinicJoined(clinic=name):
+                self._configured[name], self.share_keys[name] = record.domain, record.share_key
+                self._members.add(name)
+                self._update_domains([name], sequence)
             case records.DomainAssigned():
                 self._assigned |= dict.fromkeys(record.clinics, record.domain)
-            case records.NodeRevoked(role="clinic"):
-                self._configured[record.name] = self._assigned[record.name] = None
-            case _:
-                return
-        for name, configured in self._configured.items():
-            if (domain := self._assigned.get(name) or configured) != self._domains.get(name):
+                self._update_domains(record.clinics, sequence)
+            case records.ClinicExcluded():
+                self.share_keys.pop(record.clinic, None)
+            case records.NodeRevoked(role="clinic", name=name):
+                self._configured[name] = self._assigned[name] = None
+                self._members.discard(name)
+                self.share_keys.pop(name, None)
+
+    def _update_domains(self, names, sequence):
+        for name in names:
+            if (domain := self._assigned.get(name) or self._configured.get(name)) != self._domains.get(name):
                 self._domains[name], self._change_sequences[name] = domain, sequence
+
+    def get_domain(self, name):
+        """A clinic without a domain is its own, and so is each clinic if all members declare the same."""
+        is_divided = len(set(map(self._domains.get, self._members))) > 1
+        return (is_divided and self._domains.get(name)) or (name,)
+
+    def count_domains(self, names):
+        return len(set(map(self.get_domain, names)))
+
+    def count_other_domains(self, author):
+        """Count the domains besides the author's that have an inbound member, whether or not it runs."""
+        return self.count_domains([author, *filter(self.share_keys.get, self.share_keys)]) - 1
 
     def record_opening(self, clinic, round_number):
         """From now on, the clinic's holders must respect the domains as of that round's opening."""
@@ -51,28 +64,15 @@ class ShareDomains:
     def create_restriction(self, author):
         sequence, members = self._known_sequences.get(author, 0), defaultdict(list)
         for name, domain in self._domains.items():
-            if (
-                domain
-                and self._change_sequences[name] <= sequence
-                and self._nodes[name].config.listen_address
-            ):
+            if domain and self._change_sequences[name] <= sequence:
                 members[domain].append(name)
-        holders = {
-            name
-            for name, node in self._nodes.items()
-            if name != author and self._domains.get(name) and node.can_hold(_HEALTHY_S)
-        }
-        has_three_domains = len(members) >= 3
         # The author's domain has its seeds anyway.
         members.pop(self._domains.get(author), None)
-        return Restriction(
-            sequence,
-            {
-                domain: names
-                for domain, names in members.items()
-                if has_three_domains and any(self._domains[name] != domain for name in holders)
-            },
-        )
+        return Restriction(sequence, members)
+
+    def exempt_domain(self, restriction, author):
+        """An author takes its seeds into the domain to which it moves."""
+        restriction.members.pop(self._domains.get(author), None)
 
     def list_readers(self, restriction, seeds, known_seeds):
         """Return the restricted domains whose members have had all of `seeds` between them."""

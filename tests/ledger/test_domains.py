@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from unittest import mock
 
 import pytest
 
@@ -52,16 +53,22 @@ def test_chosen_holders_pass_the_rule_and_span_as_many_domains_as_can_hold(count
     for _ in range(300):
         declared = {name: generator.choice(["north", "south", "west", None]) for name in names}
         state, live = create_domain_state(**declared), generator.sample(names, generator.randint(4, 6))
-        domains = FailureDomains(Outbox(state), live.__contains__)
+        availability = mock.Mock(can_hold=live.__contains__, can_accept=live.__contains__)
+        domains = FailureDomains(Outbox(state), availability)
         for name in names:
             domains.index_member(name, True)
+        if len(set(declared.values())) == 1:
+            declared = dict.fromkeys(names)
         author, *others = live
         expected_count = min(count, len({declared[name] or name for name in others}))
-        assert len(domains.choose_holders(others, author, count)) == count
+        assert len(domains.choose_copies(others, author, count)) == count
         for reporters in itertools.combinations(others, count):
-            holders = domains.choose_holders(reporters, author, count)
-            is_spread = len({declared[name] or name for name in reporters}) == expected_count
-            assert (len(holders) == count) == is_spread
+            domain_count = len({declared[name] or name for name in reporters})
+            assert (len(domains.choose_copies(reporters, author, count)) == count) == (
+                domain_count == expected_count
+            )
+            holders = domains.choose_holders(reporters)
+            assert len(holders) == len({declared[name] or name for name in holders}) == min(domain_count, 2)
             assert state.domains.is_spread(holders, author)
 
 
@@ -74,3 +81,11 @@ def test_unmaskers_of_the_shared_parts_span_domains_although_one_has_the_fastest
     for round_number in range(5):
         _, keys = choose_sample(members, round_number, 4, domains)
         assert sorted(map(domains.get, keys)) == ["north", "south", "west"]
+
+
+def test_two_domains_have_one_unmasker_each():
+    domains = {f"clinic-{index}": ("north", "south")[index % 2] for index in range(8)}
+    members = [Member(name, unmasking_key=b"key") for name in domains]
+    for round_number in range(5):
+        _, keys = choose_sample(members, round_number, 4, domains)
+        assert sorted(map(domains.get, keys)) == ["north", "south"]

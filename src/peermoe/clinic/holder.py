@@ -21,6 +21,7 @@ from peermoe.clinic.key_shares import KeyShare, extend_key_share, read_key_share
 from peermoe.durations import POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import MaskedBlob, is_masked
+from peermoe.masking.primitives import KeyPair
 from peermoe.masking.shares import create_seed_set, get_share_seeds, select_seeds
 from peermoe.protocol.control import Held, Lost, Replicate, SendShare
 from peermoe.runtime.crash_points import reach_crash_point
@@ -36,8 +37,9 @@ _MIN_REPLICATION_COUNT = 2
 
 
 class Holder:
-    def __init__(self, context: ClinicContext, is_inbound: bool = True) -> None:
+    def __init__(self, context: ClinicContext, share_key_pair: KeyPair, is_inbound: bool = True) -> None:
         self._context = context
+        self._share_key_pair = share_key_pair
         self._replications: dict[Hashable, Replicate] = {}
         slot_count = max(_REPLICATION_BYTES // (2 * context.layout.max_file_size), _MIN_REPLICATION_COUNT)
         # By `is_background`, so that a head never queues behind a backlog of released versions.
@@ -239,7 +241,7 @@ class Holder:
                 return context.codec.measure_norm(data, pin.expert)
             masked = MaskedBlob(data, get_masked_shape(context.codec, pin.expert))
             share = read_key_share(stored) if stored else KeyShare()
-            return extend_key_share(share, masked, context.key_pair, blob.seeds)
+            return extend_key_share(share, masked, self._share_key_pair, blob.seeds)
 
         try:
             metadata = (

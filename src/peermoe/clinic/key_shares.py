@@ -7,7 +7,7 @@ import msgspec
 from peermoe.blobs.store import Pin
 from peermoe.masking.contribution import MaskedBlob
 from peermoe.masking.norms import compute_sketch
-from peermoe.masking.primitives import KeyPair
+from peermoe.masking.primitives import KeyPair, compute_hash
 from peermoe.masking.shares import Seeds, can_unmask, create_seed_set
 from peermoe.protocol.control import Declaration
 
@@ -24,6 +24,11 @@ class OwnCopy(msgspec.Struct, frozen=True, array_like=True):
 
     declaration: Declaration
     seeds: Seeds
+
+
+def derive_share_key_pair(private_key: bytes) -> KeyPair:
+    """It follows from the node's TLS key, so a share that is encrypted to it outlives process and disk."""
+    return KeyPair(compute_hash(b"peermoe share key 1", private_key))
 
 
 def read_own_copy(metadata: bytes) -> OwnCopy:
@@ -52,7 +57,7 @@ def find_seeds(pins: Mapping[Pin, bytes], digests: Collection[str]) -> dict[str,
 
 
 def extend_key_share(stored: KeyShare, blob: MaskedBlob, key_pair: KeyPair, offered_seeds: Seeds) -> KeyShare:
-    """Add this process's envelope, and the seeds that a keeper has sent. Raises ValueError."""
+    """Add this clinic's envelope, and the seeds that a keeper has sent. Raises ValueError."""
     blob.check_seeds(offered_seeds)
     decrypted = blob.decrypt_share(key_pair)
     seeds = stored.seeds | decrypted | offered_seeds

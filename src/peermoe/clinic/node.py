@@ -24,7 +24,7 @@ from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.health import HealthReporter, compute_input_digests
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.ingestion import NoteIngestion
-from peermoe.clinic.key_shares import find_seeds
+from peermoe.clinic.key_shares import derive_share_key_pair, find_seeds
 from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
@@ -120,6 +120,7 @@ class ClinicNode:
         # Called with the new model's parts in place.
         self.on_model_change: list[Callable[[], object]] = []
         self._environment = environment
+        self._share_key_pair = derive_share_key_pair(environment.network.read_private_key(config.credentials))
         self._capacity_bytes = config.disk_limit_mb and config.disk_limit_mb * 1e6
         storage = storage or ModelStorage(config, genesis)
         check_disk_limit(config, storage.packages.codec)
@@ -200,7 +201,7 @@ class ClinicNode:
         self.model = LocalModel(
             weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
         )
-        self.holder = Holder(context, bool(config.listen_address))
+        self.holder = Holder(context, self._share_key_pair, bool(config.listen_address))
         self.author = Author(context, self.holder)
         merges = environment.create_worker("merges", 2, _MERGE_NICENESS)
         self.mask_sums = MaskSums(exchange, codec, tasks, merges, key_pair, partial(find_seeds, store.pins))
@@ -413,6 +414,7 @@ class ClinicNode:
                 evidence=self._create_evidence(omits_known=True),
                 capacity_bytes=self._capacity_bytes,
                 models_digest=compute_models_digest(context.genesis),
+                share_key=self._share_key_pair.public_key if config.listen_address else None,
             ),
             self._create_evidence,
         )

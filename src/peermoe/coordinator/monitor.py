@@ -110,18 +110,17 @@ class Monitor:
             version_mismatch=service.ledger.describe_version_mismatch(),
         )
 
-    def _list_domain_warnings(self, clinics: Iterable[ClinicView]) -> list[str]:
-        ledger, live = self._service.ledger, (item for item in clinics if item.state == "live")
-        holders = [clinic.name for clinic in live if clinic.inbound]
-        state = self._service.get_view().state
-        return list_domain_warnings(state, holders, list_ready_witnesses(ledger), ledger.standby_count > 0)
+    def _list_domain_warnings(self) -> list[str]:
+        ledger, view = self._service.ledger, self._service.get_view()
+        holders, has_standby = view.list_accepting_holders(), ledger.standby_count > 0
+        return list_domain_warnings(view.state, holders, list_ready_witnesses(ledger), has_standby)
 
     async def build_fleet(self, timeout_s: float = STALL_S) -> FleetView:
         fleet = self._service.get_view().describe_fleet()
         self._add_version_mismatches(fleet.clinics)
         fleet.under_replicated[:0] = self._service.list_ledger_gaps()
         fleet.author_warnings = self._service.get_view().list_author_warnings()
-        fleet.domain_warnings = self._list_domain_warnings(fleet.clinics)
+        fleet.domain_warnings = self._list_domain_warnings()
         try:
             async with asyncio.timeout(timeout_s):
                 await self._service.wait_for_flush()

@@ -1,6 +1,6 @@
 """Each member's failure domain and role, and the rule that copies span domains."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -54,11 +54,20 @@ class DomainIndex(msgspec.Struct):
         self.assigned.pop(name, None)
         return self._update_domains([name])
 
+    def has_several_domains(self, members: Iterable[str]) -> bool:
+        """Whether a domain is declared, and does not contain all of `members`."""
+        domains = map(self.by_clinic.get, members if self.by_clinic else ())
+        first = next(domains, None)
+        return any(domain != first for domain in domains)
+
     def get_witness_domain(self, witness: str) -> str | None:
         return self.by_clinic.get(self.witness_hosts.get(witness, ""))
 
     def is_spread(self, holders: Sequence[str], author: str = "") -> bool:
-        """Holders may share a domain only if they use every available one, except perhaps the author's."""
+        """Holders may share a domain only if they use every available one, except perhaps the author's.
+
+        Every release's records pass this. `FailureDomains.choose_holders` is stricter.
+        """
         domains = list(filter(None, map(self.by_clinic.get, holders)))
         return len(set(domains)) == len(domains) or self.available <= {*domains, self.by_clinic.get(author)}
 

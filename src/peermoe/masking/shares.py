@@ -41,6 +41,16 @@ def can_unmask(seed_sets: Iterable[int]) -> bool:
     return functools.reduce(operator.or_, seed_sets, 0) == ALL_SEEDS
 
 
+def list_envelope_seeds(key_holders: Iterable[str]) -> dict[str, int]:
+    """Return the seeds that the blob encrypts to each of its key holders."""
+    return {name: get_share_seeds(position % SHARE_COUNT) for position, name in enumerate(key_holders)}
+
+
+def get_key_hint(share_key: bytes) -> int:
+    """Return a number that tells a clinic's current share key from its earlier ones."""
+    return int.from_bytes(share_key[:2])
+
+
 def order_key_holders(names: Iterable[str], domains: Mapping[str, str]) -> list[str]:
     """Position p gets the share p % 3. Return as many of `names` as fit, with one share for each domain."""
     remaining, ordered, indices = list(names), list[str](), dict[str, int]()

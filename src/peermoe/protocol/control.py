@@ -73,7 +73,7 @@ class Hello(_Message, frozen=True):
     held: list[Held]
     # expert -> the newest version that the clinic has on disk or has been told of
     versions: dict[int, ReportedNumber] = {}
-    # The X25519 key, new in each process, to which other clinics encrypt their masks' seeds.
+    # The X25519 key, new in each process, for the seeds of shared updates and for the pads of mask sums.
     unmasking_key: PublicKey | None = None
     # How much later a clinic that has had the same outage may connect.
     redial_s: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
@@ -93,6 +93,8 @@ class Hello(_Message, frozen=True):
     witness: ShortText | None = None
     # See `compute_models_digest`. If the ledger's differs, the answer is `AdoptModel`.
     models_digest: ShortText = ""
+    # An inbound node's X25519 key, to which authors encrypt its key shares. It outlives the process.
+    share_key: PublicKey | None = None
 
 
 class Lost(_Message, frozen=True):
@@ -135,6 +137,8 @@ class Declare(_Message, frozen=True, gc=False, omit_defaults=True):
     number: int = 0
     # Repeats a declaration that got `unknown_base`, because a client awaits that 409.
     needs_record: bool = False
+    # With failure domains, the `get_key_hint` of the key of each of the blob's envelopes.
+    key_hints: tuple[int, ...] = ()
 
 
 class Intent(_Message, frozen=True):
@@ -550,14 +554,16 @@ class Assignment(_Message, frozen=True):
 
     round: int
     holders: dict[int, list[Peer]]
-    # In a masked network, their `Hello.unmasking_key`, unless this session has had it.
+    # In a masked network, their `Hello.share_key`, unless this session has had it.
     keys: dict[str, PublicKey] = {}
     # Experts that still await further authors. A later assignment decides them.
     undecided_experts: list[int] = []
-    # Like `keys`: their failure domains, or an empty string, if no domain may get two key shares.
+    # Like `keys`: their failure domains, or an empty string.
     domains: dict[str, str] = {}
     # It differs in each round, and names the topics under which roots push their steps.
     step_key: bytes = b""
+    # If an expert has only two holders, the third key share is encrypted to one of these, live or not.
+    reserve_holders: list[str] = []
 
 
 class Holders(_Message, frozen=True, omit_defaults=True):
@@ -570,6 +576,7 @@ class Holders(_Message, frozen=True, omit_defaults=True):
     # The live clinics for which the contribution is masked cannot save it, so its upload need not end.
     lacks_shares: bool = False
     domains: dict[str, str] = {}
+    reserve_holders: list[str] = []
 
 
 class Receipt(_Message, frozen=True, gc=False, omit_defaults=True):

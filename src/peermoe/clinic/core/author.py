@@ -13,7 +13,7 @@ from peermoe.data.links import spread_domains
 from peermoe.durations import POLL_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import MAX_ENVELOPE_COUNT
-from peermoe.masking.shares import order_key_holders
+from peermoe.masking.shares import get_key_hint, order_key_holders
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.protocol.control import (
     MAX_RECEIPT_DELAY_S,
@@ -211,6 +211,7 @@ class AuthorCore:
         # holder -> the key to which its share is encrypted
         self._keys: dict[str, bytes] = {}
         self._domains: dict[str, str] = {}
+        self._reserve_holders: Sequence[str] = ()
         # expert -> the newest base on which a contribution is known to be saved
         self._saved_bases: dict[int, int] = {}
         # Experts whose contribution to this round is saved.
@@ -244,6 +245,7 @@ class AuthorCore:
         if isinstance(event, Assignment | Holders):
             self._keys.update(event.keys)
             self._domains.update(event.domains)
+            self._reserve_holders = event.reserve_holders
         match event:
             case Submitted(submission):
                 self._add_submission(submission)
@@ -411,7 +413,7 @@ class AuthorCore:
             or message.lacks_shares
             or self._lacks_two_shares(submission, candidates)
         ):
-            self._start_upload(submission, candidates)
+            self._start_upload(submission, candidates, message.lacks_shares)
 
     def _wait_for_history(self, submission: Submission) -> None:
         """The queue rotates, because the coordinator may have copied the history that another base needs."""
@@ -445,14 +447,18 @@ class AuthorCore:
             # A 409 would state another clinic's reason, and would not end the submissions since the record.
             self._resolve_submission(submission, RecordedRefusalError(message.message, message.sequence))
 
-    def _start_upload(self, submission: Submission, candidates: Sequence[Peer]) -> None:
+    def _start_upload(
+        self, submission: Submission, candidates: Sequence[Peer], lacks_shares: bool = False
+    ) -> None:
         if not (submission.is_blocked or set(candidates).issuperset(submission.candidates)):
             # A failure at a lost holder does not show that this clinic is cut off.
             submission.failed_attempt_count = 0
         submission.stage, submission.candidates, submission.due_at = Stage.UPLOADING, candidates, math.inf
         if submission.holder_keys is not None:
-            keys = self._select_keys(candidates)
-            preferred = list(keys.values())[:SHARE_COUNT]
+            live_keys = self._select_keys(candidates)
+            keys = self._add_reserve_key(live_keys)
+            # Unless the coordinator objects, an absent domain's earlier envelope is as good as a new one.
+            preferred = list((keys if lacks_shares else live_keys).values())[:SHARE_COUNT]
             if not submission.declaration.masking or _count_shares(submission, preferred) < len(preferred):
                 submission.stage, submission.holder_keys = Stage.MASKING, list(keys.values())
                 self._effects.append(Mask(submission, keys))
@@ -467,10 +473,17 @@ class AuthorCore:
         submission.is_new = True
 
     def _select_keys(self, candidates: Sequence[Peer]) -> dict[str, bytes]:
-        """A retry reorders the candidates, so the domains are separated here too, if there are two."""
+        """A retry reorders the candidates, so the domains are separated here too."""
         names = [peer.name for peer in candidates[:MAX_ENVELOPE_COUNT] if peer.name in self._keys]
-        ordered = order_key_holders(names, self._domains)
-        return {name: self._keys[name] for name in (ordered if len(ordered) >= 2 else names)}
+        return {name: self._keys[name] for name in order_key_holders(names, self._domains)}
+
+    def _add_reserve_key(self, keys: dict[str, bytes]) -> dict[str, bytes]:
+        """While only two domains can hold, the blob carries the share of a third, encrypted to it."""
+        if len(keys) != 2:
+            return keys
+        reserves = [name for name in self._reserve_holders if name in self._keys and name not in keys]
+        ordered = order_key_holders([*keys, *reserves], self._domains)
+        return {name: self._keys[name] for name in ordered[:SHARE_COUNT]}
 
     def _list_key_holders(self, submission: Submission, candidates: Sequence[Peer]) -> Sequence[Peer]:
         if (keys := submission.holder_keys) is None:
@@ -608,6 +621,7 @@ class AuthorCore:
             submission.round_number,
             number,
             needs_record,
+            tuple(map(get_key_hint, submission.holder_keys or ())) if any(self._domains.values()) else (),
         )
         # Early declarations let the largest cohorts seal while their members still train other experts.
         self._effects.append(Send(message, 0.0 if is_urgent else POLL_S / 2))

@@ -1,6 +1,5 @@
 """Tells authors their holders. Most learn them between rounds, and so connect early and upload at once."""
 
-import itertools
 from collections.abc import Collection, Set
 
 from blake3 import blake3
@@ -82,7 +81,14 @@ def send_assignment(
     undecided: list[int],
 ) -> None:
     member = context.fleet.members[clinic]
-    peers = [*itertools.chain(*holders.values())] if context.state.genesis.is_masked else []
-    keys, domains = context.keys.take_new_keys(clinic, peers), context.keys.take_new_domains(clinic, peers)
-    member.assignment = Assignment(round_number, dict(holders), keys, undecided, domains, context.step_key)
+    update = context.keys.take_update(clinic, holders.values() if context.state.genesis.is_masked else ())
+    member.assignment = Assignment(
+        round_number,
+        dict(holders),
+        update.keys,
+        undecided,
+        update.domains,
+        context.step_key,
+        update.reserve_holders,
+    )
     context.outbox.send_message(clinic, member.assignment)

@@ -26,7 +26,7 @@ class Context:
         self.holdings = Holdings(self.outbox, self.fleet)
         self.placement = Placement(self.fleet, state, self.codec)
         self.authors = AuthorAdmission(state, self.fleet)
-        self.keys = KeyDirectory(self.fleet)
+        self.keys = KeyDirectory(self.fleet, state.domains)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec)
         # `Assignment.step_key` of the open round, or else of the next one.
         self.step_key = b""

@@ -1,7 +1,13 @@
-"""Chooses holders in different failure domains, and records which domains are available."""
+"""The failure domain of each clinic, and the rule that a blob's holders of record span two domains.
+
+The rule depends on the members and their declarations, and never on who is available. See
+journal/domain-rule.md.
+"""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import islice
+from typing import Protocol
 
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.data.links import spread_domains
@@ -9,23 +15,98 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import DomainAssigned, DomainsAvailable
 from peermoe.model.aggregation import SHARE_COUNT
 
+# A declared name, or the name of a clinic that is a domain of its own.
+Domain = str | tuple[str]
+
+
+class _Availability(Protocol):
+    def can_hold(self, *names: str) -> bool: ...
+
+    def can_accept(self, *names: str) -> bool: ...
+
+    def get_absence_s(self, name: str) -> float: ...
+
 
 class FailureDomains:
-    """A clinic without a domain is a domain of its own."""
-
-    def __init__(self, outbox: Outbox, can_hold: Callable[[str], bool]) -> None:
-        self.declared = outbox.state.domains.by_clinic
+    def __init__(self, outbox: Outbox, availability: _Availability) -> None:
+        # Empty if one domain contains every member, and so separates nothing.
+        self.declared: Mapping[str, str] = {}
+        # How many domains could accept a blob at the last `record_availability`, up to SHARE_COUNT.
+        self.accepting_count = 0
         self._outbox = outbox
-        self._can_hold = can_hold
+        self._index = outbox.state.domains
+        self._availability = availability
         # By declared domain, or by the empty string.
         self._inbound_names: dict[str, set[str]] = defaultdict(set)
+        # The owners of a share key in up to three domains. None if outdated.
+        self._key_owners: list[str] | None = None
+        self._update_layout()
+
+    def get_domain(self, name: str) -> Domain:
+        return self.declared.get(name) or (name,)
+
+    def count_domains(self, names: Collection[str]) -> int:
+        return len(set(map(self.get_domain, names))) if self.declared else len(names)
+
+    def is_one_domain(self, names: Collection[str]) -> bool:
+        """Whether one declared domain contains all of `names`."""
+        return self.count_domains(names) == 1 and self.declared.keys() >= set(names)
+
+    def list_domains(self, names: Iterable[str]) -> set[str]:
+        """Return the declared domains of `names`."""
+        return set(filter(None, map(self.declared.get, names)))
+
+    def spread_names(self, names: Iterable[str]) -> list[str]:
+        return spread_domains(names, self.declared.get) if self.declared else list(names)
+
+    def choose_holders(self, names: Sequence[str]) -> tuple[str, ...]:
+        """Return the two holders of record for a new blob, or fewer unless `names` span two domains."""
+        holders = names[:2] if self.count_domains(names[:2]) == 2 else self.spread_names(names)[:2]
+        holders = holders[: self.count_domains(holders)]
+        if not self._index.is_spread(holders):
+            # The ledger's own check must know that the other domains have no members left.
+            self.record_availability()
+        return tuple(holders)
+
+    def choose_copies(self, names: Sequence[str], author: str, count: int) -> tuple[str, ...]:
+        """Return the best `count` holders of a committed blob, or fewer if another domain can take a copy."""
+        holders = self.spread_names(names)[:count]
+        is_improvable = self.needs_other_domain(holders, author, count)
+        return tuple(holders[: self.count_domains(holders)] if is_improvable else holders)
+
+    def needs_other_domain(self, holders: Collection[str], author: str = "", count: int = 2) -> bool:
+        """Whether `holders` span fewer than `count` domains, although another can accept a copy."""
+        if self.count_domains(holders) >= min(count, len(holders)):
+            return False
+        used = self.list_domains(holders)
+        return any(
+            name != author and name not in holders and self._availability.can_accept(name)
+            for domain, names in self._inbound_names.items()
+            if domain not in used
+            for name in names
+        )
+
+    def list_reserve_holders(self, author: str) -> list[str]:
+        """Return inbound members, live or not, of two domains other than the author's, or else nothing.
+
+        With a key share in each of those, a contribution survives the loss of the author's domain.
+        """
+        if not self.declared:
+            return []
+        if self._key_owners is None:
+            names = sorted(self._index.share_keys.keys() - self._outbox.state.excluded_clinics.keys())
+            owners = self.spread_names(sorted(names, key=self._availability.get_absence_s))[:SHARE_COUNT]
+            self._key_owners = owners[: self.count_domains(owners)]
+        others = [name for name in self._key_owners if self.get_domain(name) != self.get_domain(author)]
+        return others[:2] if len(others) >= 2 else []
 
     def index_member(self, name: str, is_inbound: bool) -> None:
         """Call it after each change of the member's domain or address."""
         for names in self._inbound_names.values():
             names.discard(name)
         if is_inbound:
-            self._inbound_names[self.declared.get(name, "")].add(name)
+            self._inbound_names[self._index.by_clinic.get(name, "")].add(name)
+        self._update_layout()
 
     def assign_domain(self, names: Sequence[str], domain: str | None) -> None:
         members = self._outbox.state.keys.get("clinic", {})
@@ -35,61 +116,19 @@ class FailureDomains:
         for name in names:
             self.index_member(name, any(name in inbound for inbound in self._inbound_names.values()))
 
-    def record_availability(self) -> bool:
-        """Return whether it has changed."""
-        available = set()
+    def record_availability(self) -> None:
+        self._update_layout()
+        available, accepting_count = set(), 0
         for domain, names in self._inbound_names.items():
-            if domain and any(map(self._can_hold, names)):
+            if domain and any(map(self._availability.can_hold, names)):
                 available.add(domain)
-        if has_changed := available != self._outbox.state.domains.available:
+            max_count = 1 if domain and self.declared else SHARE_COUNT
+            accepting_count += len(list(islice(filter(self._availability.can_accept, names), max_count)))
+        self.accepting_count = min(accepting_count, SHARE_COUNT)
+        if available != self._index.available:
             self._outbox.append_record(DomainsAvailable(domains=tuple(sorted(available))))
-        return has_changed
 
-    def list_domains(self, names: Iterable[str]) -> set[str]:
-        """Return the declared domains of `names`."""
-        return set(filter(None, map(self.declared.get, names)))
-
-    def spread_names(self, names: Iterable[str]) -> list[str]:
-        return spread_domains(names, self.declared.get) if self.declared else list(names)
-
-    def choose_holders(self, names: Sequence[str], author: str = "", count: int = 2) -> tuple[str, ...]:
-        """Return `count` of `names` that pass the ledger's rule now, or fewer if another copy is needed."""
-        if self.count_domains(first := names[:count]) == len(first):
-            return tuple(first)
-        holders = self.spread_names(names)[:count]
-        if self.needs_other_domain(holders, author, count):
-            return tuple(holders[: self.count_domains(holders)])
-        if not self._outbox.state.domains.is_spread(holders, author):
-            self.record_availability()
-        return tuple(holders)
-
-    def separates_shares(self) -> bool:
-        """Whether no domain may get two key shares of a contribution, with which its owner could read it."""
-        state = self._outbox.state
-        known = state.domains.available | state.domains.missing
-        # With two domains only, each pause of a holder would cost its authors a new upload.
-        return state.genesis.is_masked and (len(known) >= SHARE_COUNT or self.has_three_domains())
-
-    def is_one_domain(self, holders: Sequence[str]) -> bool:
-        domains = set(map(self.declared.get, holders))
-        return len(domains) == 1 and None not in domains
-
-    def needs_other_domain(self, holders: Sequence[str], author: str = "", count: int = 2) -> bool:
-        """Whether `holders` span fewer than `count` domains, although a clinic of another could hold."""
-        if not self.declared or self.count_domains(holders) >= min(count, len(holders)):
-            return False
-        used = set(map(self.declared.get, holders))
-        return any(
-            name != author and name not in holders and self._can_hold(name)
-            for domain, names in self._inbound_names.items()
-            if domain not in used
-            for name in names
-        )
-
-    def has_three_domains(self) -> bool:
-        """Whether three declared domains can hold, as far as the ledger and status show."""
-        return len(self._outbox.state.domains.available) >= 3
-
-    def count_domains(self, names: Collection[str]) -> int:
-        # The default gives each clinic without a domain a key of its own.
-        return len(set(map(self.declared.get, names, range(len(names)))))
+    def _update_layout(self) -> None:
+        is_divided = self._index.has_several_domains(self._outbox.state.joined_sequences)
+        self.declared = self._index.by_clinic if is_divided else {}
+        self._key_owners = None

@@ -98,7 +98,7 @@ class Fleet:
         self.problem_counts: Counter[str] = Counter()
         # Rises whenever a member's `served_versions` or `served_promotion` changes.
         self.serving_revision = 0
-        self.domains = FailureDomains(outbox, self.can_hold)
+        self.domains = FailureDomains(outbox, self)
 
     def connect_member(self, name: str, hello: Hello) -> Member:
         member = self.members.setdefault(name, Member(name, absent_since=self.now))

@@ -7,8 +7,8 @@ from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.pending import Pending
-from peermoe.ledger.records import format_contribution_id
-from peermoe.masking.shares import ALL_SEEDS, can_unmask
+from peermoe.ledger.records import ContributionSaved, format_contribution_id
+from peermoe.masking.shares import ALL_SEEDS, can_unmask, list_envelope_seeds
 from peermoe.protocol.control import Discard, Release
 
 
@@ -45,6 +45,8 @@ class Holdings:
         self.unchecked_clinics: set[str] = set()
         # The experts of those pins.
         self.unchecked_experts: set[int] = set()
+        # Saves since then whose confirmed copies may not survive a further failure.
+        self.exposed_saves: list[ContributionSaved] = []
         # Experts that may have obsolete pins.
         self.changed_experts: set[int] = set()
         # (expert, digest) -> the pins in `_versions` with that digest
@@ -151,7 +153,13 @@ class Holdings:
         """Whether its author and holders have connected in this epoch or are revoked, and none has a copy."""
         record, joined = pending.record, self._state.joined_sequences
         reports = self.get_reports(Pin(record.expert, record.base_version, record.digest, record.clinic))
-        if can_unmask(reports.values()) if record.masking else reports:
+        seed_sets: dict[str, int] = reports
+        if record.masking and any(seeds.bit_count() >= 2 for seeds in reports.values()):
+            # A key holder without the blob can decrypt its share once repair has sent it a copy.
+            envelopes = list_envelope_seeds(record.masking.key_holders).items()
+            share_keys = self._state.domains.share_keys
+            seed_sets = {name: seeds for name, seeds in envelopes if name in share_keys} | reports
+        if can_unmask(seed_sets.values()) if record.masking else reports:
             return False
         return all(
             name in self._fleet.members or name not in joined for name in (record.clinic, *pending.holders)

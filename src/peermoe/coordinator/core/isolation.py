@@ -25,9 +25,12 @@ def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: C
         name for reporter in unreachable.keys() - inbound for name in unreachable[reporter]
     )
     isolated: set[str] = set()
-    while links and len(inbound) - len(isolated) > _MIN_HOLDER_COUNT:
+    while links:
         name = max(links, key=lambda name: (len(links[name]), report_counts[name], name))
-        if len(links[name]) < _MIN_FAILED_LINK_COUNT:
+        # The last two holders remain only if they reach each other.
+        is_only_cause = sum(map(len, links.values())) == 2 * len(links[name])
+        is_needed = len(inbound) - len(isolated) <= _MIN_HOLDER_COUNT and not is_only_cause
+        if is_needed or len(links[name]) < _MIN_FAILED_LINK_COUNT:
             break
         isolated.add(name)
         for other in links.pop(name):

@@ -1,15 +1,26 @@
 """Which clinics can unmask a contribution. Its author keeps all three seeds, and a holder one key share."""
 
-from collections.abc import Callable, Iterable, Mapping
-from typing import TypeVar
+from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
+from itertools import combinations
+from typing import NamedTuple, TypeVar
 
 from peermoe.coordinator.core.fleet import Fleet
+from peermoe.ledger.domains import DomainIndex
 from peermoe.masking.shares import ALL_SEEDS
+from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.transport.endpoint import Peer
 
 T = TypeVar("T")
 # By clinic, the bit mask of its seeds.
 Keepers = Mapping[str, int]
+
+
+class KeyUpdate(NamedTuple):
+    """The fields of these names in `Assignment` and `Holders`."""
+
+    keys: dict[str, bytes]
+    domains: dict[str, str]
+    reserve_holders: list[str]
 
 
 def list_keepers(reports: Keepers, is_usable: Callable[[str], bool]) -> dict[str, int]:
@@ -27,38 +38,40 @@ def list_live_keepers(fleet: Fleet, reports: Keepers, author: str) -> dict[str, 
 
 
 def choose_masked_holders(fleet: Fleet, keepers: Keepers, author: str) -> tuple[str, ...]:
-    """Return two holders of record, which have different key shares, or nothing."""
-    holders = [name for name in keepers if name != author]
-    for first in holders:
-        names = [first]
-        for name in holders:
-            if keepers[name] != keepers[first]:
-                names.append(name)
-        chosen = fleet.domains.choose_holders(names, author)
-        if len(chosen) == 2 and keepers[chosen[0]] | keepers[chosen[1]] == ALL_SEEDS:
-            return chosen
-    return ()
+    """Return two holders with different key shares, in different domains if possible, or nothing."""
+    chosen: tuple[str, ...] = ()
+    for pair in combinations([name for name in keepers if name != author], 2):
+        if keepers[pair[0]] | keepers[pair[1]] == ALL_SEEDS:
+            if fleet.domains.count_domains(pair) == 2:
+                return pair
+            chosen = chosen or pair
+    return chosen
 
 
-def survives_one_failure(fleet: Fleet, keepers: Keepers) -> bool:
-    """Whether the others can unmask after the loss of any keeper, or of its failure domain."""
-    domains = fleet.domains.declared if fleet.domains.has_three_domains() else {}
-    # failure domain -> the seeds that its keepers have together
-    seed_sets: dict[str | tuple[str], int] = {}
+def count_seed_copies(keepers: Keepers, get_domain: Callable[[str], Hashable] = str) -> int:
+    """Count each seed in up to two domains. By default each keeper is its own."""
+    # domain -> the seeds that its keepers have together
+    seed_sets: dict[Hashable, int] = {}
     for name, seeds in keepers.items():
-        key = domains.get(name) or (name,)
-        seed_sets[key] = seed_sets.get(key, 0) | seeds
+        domain = get_domain(name)
+        seed_sets[domain] = seed_sets.get(domain, 0) | seeds
     seen = seen_twice = 0
     for seeds in seed_sets.values():
         seen, seen_twice = seen | seeds, seen_twice | (seen & seeds)
-    return seen_twice == ALL_SEEDS
+    return seen.bit_count() + seen_twice.bit_count()
+
+
+def survives_one_failure(keepers: Keepers, get_domain: Callable[[str], Hashable] = str) -> bool:
+    """Whether the other keepers can unmask after the loss of any one domain."""
+    return count_seed_copies(keepers, get_domain) == 2 * SHARE_COUNT
 
 
 class KeyDirectory:
-    """Gives each author the public keys and the domains of its holders, once a session."""
+    """Gives each author the share keys and the domains of its holders, once a session."""
 
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
+    def __init__(self, fleet: Fleet, index: DomainIndex) -> None:
+        self._domains = fleet.domains
+        self._index = index
         self._sent_keys: dict[str, dict[str, bytes]] = {}
         self._sent_domains: dict[str, dict[str, str]] = {}
 
@@ -66,17 +79,21 @@ class KeyDirectory:
         self._sent_keys.pop(clinic, None)
         self._sent_domains.pop(clinic, None)
 
-    def take_new_domains(self, clinic: str, peers: Iterable[Peer]) -> dict[str, str]:
-        domains = self._fleet.domains
-        if not (domains.declared and domains.separates_shares()):
-            return dict.fromkeys(self._sent_domains.pop(clinic, ()), "")
-        current = {peer.name: domains.declared.get(peer.name, "") for peer in peers}
-        return _take_changes(self._sent_domains.setdefault(clinic, {}), current)
-
-    def take_new_keys(self, clinic: str, peers: Iterable[Peer]) -> dict[str, bytes]:
-        members = self._fleet.members
-        current = {peer.name: key for peer in peers if (key := members[peer.name].unmasking_key)}
-        return _take_changes(self._sent_keys.setdefault(clinic, {}), current)
+    def take_update(self, clinic: str, rankings: Collection[Sequence[Peer]]) -> KeyUpdate:
+        """`rankings` are the candidates for each of the clinic's masked contributions."""
+        declared, share_keys = self._domains.declared, self._index.share_keys
+        lacks_third = any(len(peers) == 2 for peers in rankings)
+        reserve_holders = self._domains.list_reserve_holders(clinic) if lacks_third else []
+        names = [peer.name for peers in rankings for peer in peers] + reserve_holders
+        keys = {name: key for name in names if (key := share_keys.get(name))}
+        if declared:
+            current = {name: declared.get(name, "") for name in names}
+            domains = _take_changes(self._sent_domains.setdefault(clinic, {}), current)
+        else:
+            domains = dict.fromkeys(self._sent_domains.pop(clinic, ()), "")
+        return KeyUpdate(
+            _take_changes(self._sent_keys.setdefault(clinic, {}), keys), domains, reserve_holders
+        )
 
 
 def _take_changes(sent: dict[str, T], current: dict[str, T]) -> dict[str, T]:

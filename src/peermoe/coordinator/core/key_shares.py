@@ -1,10 +1,11 @@
 """Restores the key shares of a saved, masked contribution, before a further failure could destroy it."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.keepers import Keepers, list_keepers, survives_one_failure
+from peermoe.coordinator.core.domains import Domain
+from peermoe.coordinator.core.keepers import Keepers, count_seed_copies, list_keepers, survives_one_failure
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import KeyShareAssigned
@@ -29,8 +30,10 @@ def find_staying_keepers(context: Context, pending: Pending) -> dict[str, int]:
 
 
 def is_protected(context: Context, pending: Pending, keepers: Keepers) -> bool:
-    """Whether `keepers` has both holders of record, and can unmask after a further failure."""
-    return keepers.keys() >= set(pending.holders) and survives_one_failure(context.fleet, keepers)
+    """Whether `keepers` has both holders of record, and can unmask after the loss of any domain."""
+    return keepers.keys() >= set(pending.holders) and survives_one_failure(
+        keepers, context.fleet.domains.get_domain
+    )
 
 
 def needs_outbound_author(context: Context, pending: Pending) -> bool:
@@ -46,8 +49,8 @@ def request_share(context: Context, pending: Pending, attempt_count: int) -> lis
     """Have one further peer receive the blob and a key share. Return the senders, if there are any."""
     fleet, author = context.fleet, pending.record.clinic
     sources = find_keepers(context, pending, fleet.can_send_copies)
-    recipients = _list_recipients(context, pending) if can_unmask(sources.values()) else []
-    if not recipients:
+    list_recipients = _list_recipients if can_unmask(sources.values()) else _list_envelope_owners
+    if not (sources and (recipients := list_recipients(context, pending))):
         return []
     name, share_index = recipients[attempt_count % len(recipients)]
     if name not in pending.list_share_indices():
@@ -74,27 +77,40 @@ def request_share(context: Context, pending: Pending, attempt_count: int) -> lis
     return senders
 
 
+def _list_envelope_owners(context: Context, pending: Pending) -> list[tuple[str, int]]:
+    """Return the key holders that need only the blob, with their share indices."""
+    reports, indices = context.holdings.get_reports(get_pending_pin(pending)), pending.list_share_indices()
+    names = pending.masking.key_holders
+    return [(name, indices[name]) for name in names if name not in reports and context.fleet.can_hold(name)]
+
+
 def _list_recipients(context: Context, pending: Pending) -> list[tuple[str, int]]:
-    """Return each candidate with its share index. One that has had a share can only get the same again."""
+    """Return each candidate that would add protection with its share index, the best first.
+
+    A clinic that has had a share can only get the same again, and so can a domain other than the author's.
+    """
     fleet, author, indices = context.fleet, pending.record.clinic, pending.list_share_indices()
-    keepers = find_staying_keepers(context, pending)
-    holders = [name for name in keepers if name != author]
-    counts = Counter(keepers[name] for name in holders)
-    recipients = [
-        (name, index) for name, index in indices.items() if name not in keepers and fleet.can_hold(name)
-    ]
-    rarest = min(range(SHARE_COUNT), key=lambda index: counts[get_share_seeds(index)])
-    # A domain that has had a share can only get the same again, too.
-    declared = fleet.domains.declared if fleet.domains.separates_shares() else {}
-    domain_indices = {declared[name]: index for name, index in indices.items() if name in declared}
-    further = context.placement.choose_further_peers(
-        SHARE_COUNT if declared else 1, holders, {author, *indices}
-    )
-    used_domains = fleet.domains.list_domains(holders)
+    keepers, get_domain = find_staying_keepers(context, pending), fleet.domains.get_domain
+    domain_indices: dict[Domain, set[int]] = defaultdict(set)
+    for domain, index in (*pending.former_domains, *((get_domain(name), i) for name, i in indices.items())):
+        domain_indices[domain].add(index)
+    domain_indices.pop(get_domain(author), None)
+    used_indices = set[int]().union(*domain_indices.values())
+
+    def rate_recipient(recipient: tuple[str, int]) -> tuple[int, bool, int]:
+        name, index = recipient
+        extended = keepers | {name: get_share_seeds(index)}
+        # An absent domain may return with its share, and two domains with the same one protect nothing.
+        is_distinct = index not in used_indices or index in domain_indices.get(get_domain(name), ())
+        return count_seed_copies(extended, get_domain), is_distinct, count_seed_copies(extended)
+
+    recipients = [item for item in indices.items() if item[0] not in keepers and fleet.can_accept(item[0])]
+    holders, count = keepers.keys() - {author}, SHARE_COUNT if fleet.domains.declared else 1
+    for name in context.placement.choose_further_peers(count, holders, {author, *indices}):
+        allowed = sorted(domain_indices.get(get_domain(name), range(SHARE_COUNT)))
+        recipients.append(max(((name, index) for index in allowed), key=rate_recipient))
+    current = count_seed_copies(keepers, get_domain), count_seed_copies(keepers)
+    ratings = {item: rate_recipient(item)[::2] for item in recipients}
     return sorted(
-        [*recipients, *((name, domain_indices.get(declared.get(name, ""), rarest)) for name in further)],
-        key=lambda item: (
-            fleet.domains.declared.get(item[0]) in used_domains,
-            counts[get_share_seeds(item[1])],
-        ),
+        (item for item in recipients if ratings[item] > current), key=ratings.__getitem__, reverse=True
     )

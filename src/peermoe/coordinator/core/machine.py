@@ -133,7 +133,8 @@ class CoordinatorMachine:
             case events.SharedWeightsComputed():
                 self._shared_weights, placement = event, self._context.placement
                 names = placement.list_first_holders(SHARED)
-                candidates = self._fleet.list_peers(names + placement.choose_further_peers(3, names))
+                names = self._fleet.domains.spread_names(names + placement.choose_further_peers(3, names))
+                candidates = self._fleet.list_peers(names)
                 self._effects.append(events.PlaceSharedWeights(candidates))
             case events.SharedStepEnded():
                 self._shared_weights, self._scheduler.shared_sample = None, set()
@@ -268,7 +269,14 @@ class CoordinatorMachine:
         if is_new_process:
             domain = (hello.domain or "").strip().casefold() or None
             context.outbox.append_record(
-                ClinicJoined(clinic=name, key=key, domain=domain, role=hello.role, witness=hello.witness)
+                ClinicJoined(
+                    clinic=name,
+                    key=key,
+                    domain=domain,
+                    role=hello.role,
+                    witness=hello.witness,
+                    share_key=hello.share_key or b"",
+                )
             )
         if hello.has_training_notes and name not in self._state.trainers:
             self._record_trainer(name, True)
@@ -441,8 +449,7 @@ class CoordinatorMachine:
         if weights is None or current is None or current.number != weights.round:
             return
         confirmed = self._context.holdings.find_digest_holders(SHARED, weights.digest)
-        # The coordinator uploads only two copies, so repair separates those of one domain.
-        holders = self._fleet.domains.spread_names(sorted(filter(self._fleet.can_hold, confirmed)))
+        holders = self._fleet.domains.choose_holders(sorted(filter(self._fleet.can_hold, confirmed)))
         if len(holders) < 2 or self._state.get_head(SHARED).number != weights.parent_version:
             return
         self._context.outbox.append_record(
@@ -453,7 +460,7 @@ class CoordinatorMachine:
                 parent_version=weights.parent_version,
                 digest=weights.digest,
                 round=weights.round,
-                holders=tuple(holders[:2]),
+                holders=holders,
             )
         )
         self._context.heads.publish_head(SHARED)

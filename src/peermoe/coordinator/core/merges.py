@@ -224,7 +224,7 @@ class MergeTracker:
             if context.fleet.capacities and (context.holdings.free_space(busy_experts) or busy_experts):
                 self._retries[lineage] = context.fleet.now, partial(self._send_plan, request)
                 return
-            failure = "fewer than two peers can hold the result"
+            failure = "fewer than two peers in different domains can hold the result"
         else:
             if self._start_plan(request, mergeable, parent, roots):
                 return
@@ -288,7 +288,11 @@ class MergeTracker:
         fleet = self._context.fleet
         holders = self._context.holdings.find_digest_holders(expert, head.blob_digest)
         # An absent holder may bring the head back to the other side, which a further merge would prevent.
-        return sorted(holders) if len(holders) >= 2 and holders <= fleet.isolated_names else []
+        return (
+            sorted(holders)
+            if fleet.domains.count_domains(holders) >= 2 and holders <= fleet.isolated_names
+            else []
+        )
 
     def handle_merged(self, clinic: str, message: Merged) -> None:
         if attempt := self._registry.find_attempt(clinic, message.plan_hash):

@@ -20,7 +20,6 @@ from peermoe.blobs.plan import MAX_SMALL_CONTRIBUTION_BYTES, ROOT_COUNT
 from peermoe.blobs.update_codec import UpdateCodec
 from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet
-from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.ledger.seals import get_min_author_count
 from peermoe.ledger.state import LedgerState
 from peermoe.masking.contribution import get_blob_size
@@ -152,7 +151,7 @@ class Placement:
         self, count: int, excluded: Collection[str], avoided_domains: Collection[str] = ()
     ) -> list[str]:
         """Return up to `count` peers that can hold, by the time that one more group would take them."""
-        members, declared = self._fleet.members, self._fleet.domains.declared
+        members, declared = self._fleet.members, self._state.domains.by_clinic
         if sum(map(len, self._heaps.values())) > 4 * len(members):
             self._rebuild_heaps()
         heaps = [heap for domain, heap in self._heaps.items() if domain not in avoided_domains]
@@ -201,10 +200,12 @@ class Placement:
         return fleet.domains.spread_names(names[offset:] + names[:offset])
 
     def complete_roots(self, preferred: list[str], excluded: Collection[str] = ()) -> list[str]:
-        """Return a plan's first roots. Under a retention limit, a third result has no space."""
+        """Return a plan's first roots, or one unless two domains can hold. A retention limit allows two."""
         root_count = ROOT_COUNT if self._state.retention_limit is None else 2
-        roots = self._fleet.domains.spread_names([name for name in preferred if name not in excluded])
-        return roots[:root_count] + self.choose_further_peers(2 - len(roots), roots, excluded)
+        domains, roots = self._fleet.domains, [name for name in preferred if name not in excluded]
+        further = self.choose_further_peers(2 - domains.count_domains(roots), roots, excluded)
+        roots = domains.spread_names(roots + further)[:root_count]
+        return roots if domains.count_domains(roots) >= 2 else roots[:1]
 
     def rank_holders(self, clinic: str, lineage: int) -> list[Peer]:
         """Add the clinic to a group of the lineage, and return the holders for its contribution.
@@ -234,7 +235,7 @@ class Placement:
     def separate_shares(self, names: list[str], author: str = "") -> list[str]:
         """Reorder and complete a contribution's candidates, so that each domain gets one key share only."""
         domains = self._fleet.domains
-        if not (domains.declared and domains.separates_shares()):
+        if not self._separates_shares():
             return names
         ordered = order_key_holders(extended := names, domains.declared)
         while (position := len(ordered)) < self._count_candidates():
@@ -242,18 +243,7 @@ class Placement:
             extended = extended + self.choose_further_peers(1, other_holders, [author, *extended])
             if len(ordered := order_key_holders(extended, domains.declared)) <= position:
                 break
-        # While a single domain can hold, it has to get two.
-        return ordered if len(ordered) >= 2 or self._may_other_domain_return(ordered) else names
-
-    def _may_other_domain_return(self, holders: list[str]) -> bool:
-        """After a takeover, a reset or a short pause, the domain of `holders` has only reconnected first."""
-        fleet = self._fleet
-        used_domains = fleet.domains.list_domains(holders)
-        return any(
-            not fleet.is_live(name) and fleet.get_absence_s(name) < OPERATION_TIMEOUT_S
-            for name, domain in fleet.domains.declared.items()
-            if domain not in used_domains and (name in fleet.inbound_names or name not in fleet.members)
-        )
+        return ordered
 
     def join_group(self, clinic: str, lineage: int) -> _Group:
         """A clinic keeps its group through the rounds in which it trains other experts."""
@@ -315,13 +305,17 @@ class Placement:
                 self._change_loads(group, {})
 
     def _replace_unreachable_holders(self, author: str, peers: list[Peer]) -> list[Peer]:
-        """An author on the cut-off side of a partition saves on that side."""
+        """An author on the cut-off side of a partition saves on that side, if it spans two domains."""
         fleet = self._fleet
         excluded = {author, *fleet.unreachable_peers.get(author, ())}
         if not all(peer.name in excluded for peer in peers):
             return peers
-        names = sorted(filter(fleet.can_store, fleet.isolated_names - excluded))
-        return fleet.list_peers(names[:_CANDIDATE_COUNT]) if len(names) >= 2 else peers
+        names = fleet.domains.spread_names(sorted(filter(fleet.can_store, fleet.isolated_names - excluded)))
+        if self._separates_shares():
+            names = order_key_holders(names, fleet.domains.declared)
+        return (
+            fleet.list_peers(names[:_CANDIDATE_COUNT]) if fleet.domains.count_domains(names) >= 2 else peers
+        )
 
     def _update_costs(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
@@ -370,7 +364,7 @@ class Placement:
             self._push_peer(name)
 
     def _push_peer(self, name: str) -> None:
-        heapq.heappush(self._heaps[self._fleet.domains.declared.get(name)], self._rank_peer(name))
+        heapq.heappush(self._heaps[self._state.domains.by_clinic.get(name)], self._rank_peer(name))
 
     def _count_faster_holders(self, name: str, work: _Work, holders: Collection[str]) -> int:
         """Return how many of `holders` should forward the uploads instead of `name`."""
@@ -470,8 +464,10 @@ class Placement:
 
     def _count_candidates(self) -> int:
         """With one share for each domain, a save needs two certain shares, so each has a substitute."""
-        domains = self._fleet.domains
-        return 2 * ROOT_COUNT if domains.declared and domains.separates_shares() else _CANDIDATE_COUNT
+        return 2 * ROOT_COUNT if self._separates_shares() else _CANDIDATE_COUNT
+
+    def _separates_shares(self) -> bool:
+        return self._state.genesis.is_masked and bool(self._fleet.domains.declared)
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
         fleet, candidates = self._fleet, group.candidates

@@ -80,7 +80,7 @@ class Repairer:
                 pin: request._replace(next_at=min(request.next_at, next_at), backoff_count=0)
                 for pin, request in self._requests.items()
             }
-        for blob, *_, count in deficits:
+        for blob, _, _, count, _ in filter(self.replicas.is_repairable, deficits):
             # The merge is about to replace that head.
             if not (blob.version and blob.is_merge_input and blob.lineage in merging_lineages):
                 self._repair_blob(blob, count)
@@ -204,12 +204,12 @@ class Repairer:
         if pending := blob.masked_contribution:
             self._repair_key_shares(blob, pending, grace_s)
             return
-        held_count = sum(self._may_return(name, confirmed, grace_s) for name in blob.holders)
+        held = [name for name in blob.holders if self._may_return(name, confirmed, grace_s)]
         # The third copy of a release waits for the second. A new release's also waits for the allowance.
-        if held_count < 2 or not (self.has_allowance or len(blob.holders) >= count):
+        if len(held) < 2 or not (self.has_allowance or len(blob.holders) >= count):
             count = 2
-        is_held = held_count >= count
-        if is_held and not self.replicas.needs_other_domain(blob, count):
+        is_held = len(held) >= count
+        if is_held and self.replicas.is_spread(blob, held, count):
             return
         is_background = not (blob.is_merge_input or blob.contribution)
         intact = [name for name in blob.holders if self._may_return(name, confirmed, math.inf)]
@@ -219,7 +219,8 @@ class Repairer:
         if holders := self._gather_copies(blob, count, (), max_count, is_background):
             # A silent holder stays on record, so that the next pause needs neither a copy nor a record.
             silent = [name for name in intact if is_background and name not in holders]
-            self.record_holders(blob, (*holders, *silent[:_MAX_SILENT_HOLDERS]))
+            if set(holders := (*holders, *silent[:_MAX_SILENT_HOLDERS])) != set(blob.holders):
+                self.record_holders(blob, holders)
 
     def _repair_key_shares(self, blob: LiveBlob, pending: Pending, grace_s: float) -> None:
         context, fleet, pin = self._context, self._fleet, get_pending_pin(pending)
@@ -295,7 +296,7 @@ class Repairer:
         reporters = set(self.replicas.find_reporters(blob)).difference(excluded)
         confirmed = sorted(reporters, key=lambda name: (name not in blob.holders, name))
         holders = [name for name in confirmed if name != blob.author and self.replicas.is_eligible(name)]
-        chosen = self._fleet.domains.choose_holders(holders, blob.author, count)
+        chosen = self._fleet.domains.choose_copies(holders, blob.author, count)
         if len(chosen) >= count:
             self._complete_request(pin)
             return chosen

@@ -5,13 +5,15 @@ from itertools import chain, islice
 from typing import NamedTuple
 
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.keepers import survives_one_failure
 from peermoe.coordinator.core.key_shares import find_staying_keepers, is_protected
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.coordinator.core.serving_index import ServingIndex
 from peermoe.ledger import records
-from peermoe.ledger.live_blobs import LiveBlob, describe_blob, list_live_blobs
+from peermoe.ledger.live_blobs import LiveBlob, describe_blob, describe_contribution, list_live_blobs
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.state import Version
+from peermoe.model.aggregation import SHARE_COUNT
 
 _COPY_COUNT, _RELEASED_COPY_COUNT = 2, 3
 # Records without an expert, after which other blobs are live or need other holders.
@@ -30,11 +32,13 @@ class Deficit(NamedTuple):
     # Whether a holder's report can change it. Any other change needs a record or a change of liveness.
     depends_on_reports: bool
     required_count: int
+    # A masked contribution that survives the loss of any clinic, and lacks only a share in a further domain.
+    awaits_domain: bool = False
 
 
 class ReplicaIndex:
-    """A record names only holders that have reported, so saves and merges cause no deficit. The ledger's
-    state is scanned only after a holder's state or the set of live blobs has changed."""
+    """A record names only holders that have reported, so merges and most saves cause no deficit. The
+    ledger's state is scanned only after a holder's state or the set of live blobs has changed."""
 
     def __init__(self, context: Context) -> None:
         # Rises whenever an inbound clinic has become live.
@@ -54,6 +58,7 @@ class ReplicaIndex:
         self._improvable_experts: set[int] = set()
         # Up to three clinics that could store a further copy at the last `list_deficits`.
         self._accepting_names: set[str] = set()
+        self._had_domains = bool(context.fleet.domains.declared)
         context.outbox.on_record = self._handle_record
 
     def list_deficits(self) -> list[Deficit]:
@@ -64,6 +69,9 @@ class ReplicaIndex:
         )
         self._accepting_names = set(islice(accepting, _RELEASED_COPY_COUNT))
         unchecked, holdings.unchecked_clinics = holdings.unchecked_clinics, set()
+        if self._had_domains != bool(self._fleet.domains.declared):
+            self._had_domains = not self._had_domains
+            unchecked |= self._fleet.inbound_names
         experts = self._unscanned_experts | holdings.unchecked_experts
         self._unscanned_experts, holdings.unchecked_experts = set(), set()
         if unchecked:
@@ -80,17 +88,22 @@ class ReplicaIndex:
             updated = (
                 self._scan_expert(expert, trusted, unchecked, {item.blob.key for item in deficits})
                 if expert in experts
-                else (self._find_deficit(item.blob) if item.depends_on_reports else item for item in deficits)
+                else map(self._update_deficit, deficits)
             )
             if deficits := list(filter(None, updated)):
                 self._deficits[expert] = deficits
+        self._add_exposed_saves()
         return list(chain.from_iterable(self._deficits.values()))
+
+    def is_repairable(self, deficit: Deficit) -> bool:
+        """With two domains, a third key share has no place. Those of a whole round can wait for one."""
+        return not deficit.awaits_domain or self._fleet.domains.accepting_count >= SHARE_COUNT
 
     def update_required_counts(self) -> None:
         """A clinic that finds its disk full or its peers unreachable may have been the only third one."""
-        for blob, *_, count in self.list_deficits():
-            if count != self.count_required_copies(blob):
-                self._unscanned_experts.add(blob.expert)
+        for deficit in self.list_deficits():
+            if deficit.required_count != self.count_required_copies(deficit.blob):
+                self._unscanned_experts.add(deficit.blob.expert)
 
     def list_under_replicated(self) -> list[str]:
         return _describe_deficits(self._list_counted_deficits())
@@ -137,7 +150,7 @@ class ReplicaIndex:
         return any(
             holder in blob.list_possible_keepers()
             or (holder in blob.holders and self.count_confirmed(blob) < _COPY_COUNT)
-            for blob, is_lost, *_ in self.list_deficits()
+            for blob, is_lost, *_ in filter(self.is_repairable, self.list_deficits())
             if not is_lost
         )
 
@@ -165,8 +178,12 @@ class ReplicaIndex:
         names = self._accepting_names.union(filter(self.is_eligible, self.find_reporters(blob)))
         return min(max(len(names), _COPY_COUNT), _RELEASED_COPY_COUNT)
 
-    def needs_other_domain(self, blob: LiveBlob, count: int) -> bool:
-        return self._fleet.domains.needs_other_domain(blob.holders, blob.author, count)
+    def is_spread(self, blob: LiveBlob, holders: Collection[str], count: int) -> bool:
+        """Whether `holders` span two domains, and as many more of `count` as can accept a copy."""
+        domains = self._fleet.domains
+        return domains.count_domains(holders) >= 2 and not domains.needs_other_domain(
+            holders, blob.author, count
+        )
 
     def is_lost(self, blob: LiveBlob) -> bool:
         """Initial weights that have had no holder yet are not lost."""
@@ -183,24 +200,15 @@ class ReplicaIndex:
 
     def _handle_record(self, record: records.Record) -> None:
         if type(record) is records.ContributionSaved:
-            # Its holders are live, but one may be leaving.
-            first, second = record.holders
-            members, declared = self._fleet.members, self._fleet.domains.declared
-            is_leaving = members[first].is_leaving or members[second].is_leaving
-            if is_leaving or declared.get(first, 0) == declared.get(second):
-                self._unscanned_experts.add(record.expert)
-        elif (expert := getattr(record, "expert", None)) is None:
+            return
+        if (expert := getattr(record, "expert", None)) is None:
             if isinstance(record, _STRUCTURAL_RECORDS):
                 self._unscanned_experts.update(self._holders)
-            elif isinstance(record, records.DomainsAvailable) and self._state.genesis.is_masked:
-                # A contribution that was saved without a domain may need a key share there.
-                self._context.holdings.unchecked_clinics.update(self._fleet.inbound_names)
         elif type(record) is not records.BatchSealed:
             holders: tuple[str, ...] = getattr(record, "holders", ())
             self._holders[expert].update(holders)
             is_merge = isinstance(record, records.VersionCommitted) and record.step_digest is not None
-            is_complete = is_merge and expert not in self._deficits and self._fleet.can_hold(*holders)
-            if not is_complete or self._fleet.domains.is_one_domain(holders):
+            if not (is_merge and expert not in self._deficits and self._fleet.can_hold(*holders)):
                 self._unscanned_experts.add(expert)
 
     def _scan_expert(
@@ -234,13 +242,35 @@ class ReplicaIndex:
             if is_improvable or not is_trusted or blob.key in deficient_keys:
                 yield self._find_deficit(blob)
 
+    def _add_exposed_saves(self) -> None:
+        holdings = self._context.holdings
+        saves, holdings.exposed_saves = holdings.exposed_saves, []
+        # A scan may have found some of them already.
+        experts = {record.expert for record in saves}
+        known_keys = {item.blob.key for expert in experts for item in self._deficits.get(expert, ())}
+        for record in saves:
+            pending = self._state.find_pending(record.clinic, record.expert, record.base_version)
+            if (
+                pending
+                and record.contribution_id not in known_keys
+                and (deficit := self._find_deficit(describe_contribution(record.lineage, pending)))
+            ):
+                self._deficits.setdefault(record.expert, []).append(deficit)
+
+    def _update_deficit(self, deficit: Deficit) -> Deficit | None:
+        may_change = deficit.depends_on_reports and self.is_repairable(deficit)
+        return self._find_deficit(deficit.blob) if may_change else deficit
+
     def _find_deficit(self, blob: LiveBlob) -> Deficit | None:
         if pending := blob.masked_contribution:
-            is_held = is_protected(self._context, pending, find_staying_keepers(self._context, pending))
-            return None if is_held else Deficit(blob, self.is_lost(blob), True, _COPY_COUNT)
+            keepers = find_staying_keepers(self._context, pending)
+            if is_protected(self._context, pending, keepers):
+                return None
+            awaits_domain = keepers.keys() >= set(pending.holders) and survives_one_failure(keepers)
+            return Deficit(blob, not awaits_domain and self.is_lost(blob), True, _COPY_COUNT, awaits_domain)
         eligible, reporters = set(filter(self.is_eligible, blob.holders)), self.find_reporters(blob)
-        count = self.count_required_copies(blob)
-        if len(eligible.intersection(reporters)) >= count and not self.needs_other_domain(blob, count):
+        count, confirmed = self.count_required_copies(blob), eligible.intersection(reporters)
+        if len(confirmed) >= count and self.is_spread(blob, confirmed, count):
             return None
         return Deficit(blob, self.is_lost(blob), not reporters or len(eligible) >= count, count)
 

@@ -137,8 +137,8 @@ def replace_lost_heads(context: Context, repairer: Repairer, merging_lineages: C
     """Continue each lineage whose head has no copy, or was lost with the ledger's last records, from its
     newest weights that have one."""
     state = context.state
-    # The coordinator has a copy of the shared parts, and the frozen tensors have one version.
-    lineages = {lineage for lineage in repairer.list_lost_heads() if lineage >= 0}
+    # The frozen tensors have one version.
+    lineages = set(repairer.list_lost_heads()) - {FROZEN}
     for lineage, chain in state.lineages.items() if state.losses.served_numbers else ():
         if state.get_head(lineage).number < state.losses.get_min_number(chain.expert):
             lineages.add(lineage)

@@ -12,7 +12,12 @@ from typing import TypeVar
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.holdings import Reports
-from peermoe.coordinator.core.keepers import choose_masked_holders, list_live_keepers, survives_one_failure
+from peermoe.coordinator.core.keepers import (
+    Keepers,
+    choose_masked_holders,
+    list_live_keepers,
+    survives_one_failure,
+)
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
@@ -20,7 +25,7 @@ from peermoe.ledger.records import ContributionRefused, ContributionSaved, forma
 from peermoe.ledger.seals import describe_masking_violation
 from peermoe.ledger.state import RuleViolationError
 from peermoe.masking.norms import verify_norm
-from peermoe.masking.shares import ALL_SEEDS, get_share_seeds
+from peermoe.masking.shares import ALL_SEEDS, get_key_hint, list_envelope_seeds
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
@@ -83,7 +88,9 @@ class SaveTracker:
                     del declarations[other]
         elif self._refuse_late_work(pin, message):
             return
-        needs_holders = message.needs_holders or self._lacks_shares(pin, declaration)
+        names = declaration.masking.key_holders if declaration.masking else ()
+        is_complete = len(names) >= SHARE_COUNT and self._context.fleet.absent_names.isdisjoint(names)
+        needs_holders = message.needs_holders or (not is_complete and self._lacks_shares(pin, message))
         if message.is_fsynced:
             reports = self._holdings.add_report(clinic, pin, 0.0)
             pin = pin if reports is None else reports.pin
@@ -125,9 +132,6 @@ class SaveTracker:
 
     def save_contributions(self) -> None:
         candidates, self._candidates = self._candidates, {}
-        if candidates and self._state.genesis.is_masked:
-            # Status must show a missing domain before a save does without it.
-            self._context.fleet.domains.record_availability()
         for pin, reports in candidates.items():
             if (declarations := self._declarations.get(pin.clinic)) and (message := declarations.get(pin)):
                 self._save_contribution(reports, message)
@@ -139,18 +143,22 @@ class SaveTracker:
         lineage = self._state.get_lineage(author, pin.expert)
         if masking:
             keepers = list_live_keepers(fleet, reports, author)
-            if not survives_one_failure(fleet, keepers):
-                if len(masking.key_holders) < SHARE_COUNT and self._lacks_shares(pin, declaration):
-                    # It was masked while a domain was missing, which has returned.
-                    self._send_holders(pin, message)
+            is_protected = survives_one_failure(keepers, fleet.domains.get_domain)
+            # During a fold, the author repeats its declaration, which the fold's outcome then decides.
+            if not (is_protected or self._has_enough_envelopes(pin, message, keepers)) or self._is_folding(
+                lineage
+            ):
                 return
-            # The author repeats its declaration, which the fold's outcome then decides.
-            holders = () if self._is_folding(lineage) else choose_masked_holders(fleet, keepers, author)
+            holders = fleet.domains.choose_holders(choose_masked_holders(fleet, keepers, author))
+            is_exposed = not is_protected or any(
+                (member := fleet.members[name]).is_leaving or not member.is_live for name in keepers
+            )
         elif declaration.is_external and fleet.now < self._context.draining_until:
             # The author repeats its declaration. Otherwise API clients could keep a replacement waiting.
             return
         else:
-            holders = fleet.domains.choose_holders(self._holdings.list_contribution_holders(pin), author)
+            holders = fleet.domains.choose_holders(self._holdings.list_contribution_holders(pin))
+            is_exposed = any(fleet.members[name].is_leaving for name in holders)
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
             return
@@ -176,6 +184,8 @@ class SaveTracker:
             if not self._answer_if_decided(pin, message):
                 raise
         else:
+            if is_exposed:
+                self._holdings.exposed_saves.append(record)
             self._send_receipt(pin, message, sequence, record, record.is_external)
 
     def _find_norm(self, reports: Reports, message: Declare) -> float | None:
@@ -213,30 +223,48 @@ class SaveTracker:
         names = fleet.domains.spread_names(dict.fromkeys([*holding[:1], *names, *others]))
         is_masked = self._state.genesis.is_masked and not message.declaration.is_external
         candidates = fleet.list_peers(placement.separate_shares(names, pin.clinic) if is_masked else names)
-        keys = self._context.keys.take_new_keys(pin.clinic, candidates if is_masked else ())
+        update = self._context.keys.take_update(pin.clinic, [candidates] if is_masked else ())
         self._context.outbox.send_message(
             pin.clinic,
             Holders(
                 message.declaration,
                 candidates,
                 message.number,
-                keys,
-                self._lacks_shares(pin, message.declaration),
-                self._context.keys.take_new_domains(pin.clinic, candidates),
+                update.keys,
+                self._lacks_shares(pin, message),
+                update.domains,
+                update.reserve_holders,
             ),
         )
 
-    def _lacks_shares(self, pin: Pin, declaration: Declaration) -> bool:
-        """Whether its live key holders lack a share or a failure domain that the save needs."""
-        fleet, names = self._context.fleet, declaration.masking.key_holders if declaration.masking else ()
-        if not names or (len(names) >= SHARE_COUNT and fleet.absent_names.isdisjoint(names)):
+    def _lacks_shares(self, pin: Pin, message: Declare) -> bool:
+        """Whether the save would be impossible even if all of its live key holders confirmed it."""
+        fleet, masking = self._context.fleet, message.declaration.masking
+        if not (masking and masking.key_holders):
             return False
-        keepers = {
-            name: get_share_seeds(index % SHARE_COUNT)
-            for index, name in enumerate(names)
-            if fleet.is_live(name)
+        envelopes = list_envelope_seeds(masking.key_holders)
+        live = {name: seeds for name, seeds in envelopes.items() if fleet.is_live(name)}
+        if fleet.domains.count_domains(choose_masked_holders(fleet, live, pin.clinic)) < 2:
+            return True
+        return not self._has_enough_envelopes(pin, message, {pin.clinic: ALL_SEEDS})
+
+    def _has_enough_envelopes(self, pin: Pin, message: Declare, keepers: Keepers) -> bool:
+        """Whether the shares that the blob encrypts to current keys make up for what `keepers` lack.
+
+        Two domains hold the blob, so it reaches such a key holder after the loss of either. Without two
+        domains besides the author's, no placement both hides the contribution and survives that one's loss.
+        """
+        domains, share_keys = self._context.fleet.domains, self._state.domains.share_keys
+        assert message.declaration.masking
+        envelopes = list_envelope_seeds(message.declaration.masking.key_holders).items()
+        readable = {
+            name: seeds
+            for (name, seeds), hint in zip(envelopes, message.key_hints, strict=False)
+            if name in share_keys and get_key_hint(share_keys[name]) == hint
         }
-        return not survives_one_failure(fleet, keepers | {pin.clinic: ALL_SEEDS})
+        return survives_one_failure({**readable, **keepers}, domains.get_domain) or not (
+            domains.list_reserve_holders(pin.clinic)
+        )
 
     def _answer_if_decided(self, pin: Pin, message: Declare) -> bool:
         """Send the receipt or the refusal if the ledger decides the declaration, now or from its history."""

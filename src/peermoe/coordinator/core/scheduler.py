@@ -426,8 +426,6 @@ class Scheduler:
         if len(self._openings) == 1:
             self._context.placement.rebalance_groups()
         if self._state.genesis.is_masked:
-            # Key shares are separated by the recorded domains, and the first round may precede their record.
-            self._fleet.domains.record_availability()
             self._context.authors.start_round(record.training, self._is_round_resumed)
         self._fitting_experts = choose_fitting_experts(self._context)
         sample_size = (self.shared_sample_size or 0) if record.training else 0

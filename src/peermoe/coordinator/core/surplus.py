@@ -66,4 +66,4 @@ class SurplusCollector:
             self._repairer.record_holders(
                 blob, tuple(fleet.domains.spread_names(blob.holders)[:required_count])
             )
-        return confirmed_count >= required_count and not replicas.needs_other_domain(blob, required_count)
+        return confirmed_count >= required_count and replicas.is_spread(blob, blob.holders, required_count)

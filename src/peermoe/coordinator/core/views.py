@@ -196,6 +196,9 @@ class CoreView:
     def list_holders(self) -> set[str]:
         return self._replicas.list_holders()
 
+    def list_accepting_holders(self) -> list[str]:
+        return list(filter(self._fleet.can_accept, self._fleet.inbound_names))
+
     def list_peers(self, names: Iterable[str]) -> list[Peer]:
         return self._context.fleet.list_peers(names)
 
@@ -328,7 +331,7 @@ class CoreView:
             state=state,
             absent_s=None if self._fleet.is_live(name) else round(self._fleet.get_absence_s(name), 1),
             inbound=bool(member and member.peer),
-            domain=self._fleet.domains.declared.get(name),
+            domain=self.state.domains.by_clinic.get(name),
             role="storage" if is_storage else "clinic",
             uplink_mbps=member.uplink_mbps if member else None,
             downlink_mbps=member.downlink_mbps if member else None,
