@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.membership import count_shortfall
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model import transformer
+from peermoe.model.filtering import FilteredModel
 from peermoe.model.layout import Layout, ModelLayout
 from peermoe.model.privacy import PrivacySettings
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec
@@ -91,6 +93,7 @@ def count_witnesses(host_domains: Sequence[str | None]) -> int:
 
 def compute_initial_digests(spec: ModelSpec, factory: str | None) -> dict[int, str]:
     model, layout = load_model(spec, factory), ModelLayout(spec)
+    cast(FilteredModel, model).check_new_network()
     digests = {}
     for expert in range(FROZEN if spec.frozen_shapes else SHARED, spec.expert_count):
         if (tensors := model.create_initial_weights(expert)) is None:

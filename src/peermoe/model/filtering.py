@@ -121,6 +121,7 @@ class FilteredModel:
         self.spec = spec
         # Only a model whose trainers accept a FactoredMatrix has this method.
         self.view_initial_weights = getattr(model, "view_initial_weights", None)
+        self.check_new_network = getattr(model, "check_new_network", lambda: None)
         self._model = model
         implicit_cells = ImplicitCells.NONE
         if getattr(model, "reads_implicit_cells", False) and spec.options.get("numbers", True):

@@ -13,7 +13,7 @@ import safetensors.torch
 from peermoe.errors import InputError
 from peermoe.model.layout import ModelLayout
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors
-from peermoe.model.pytorch.binding import BoundModule
+from peermoe.model.pytorch.binding import PERSONAL, BoundModule, match_pattern
 from peermoe.model.pytorch.declaration import Declaration
 
 
@@ -28,6 +28,22 @@ class InitialWeights:
             return None
         tensors = self._shared if expert == SHARED else self._mapped_groups[expert]
         return {name: np.array(tensor) for name, tensor in tensors.items()}
+
+    def check_personal_tensors(self) -> None:
+        """They are never sent, so a clinic without the checkpoint could not start from its values."""
+        if self._declaration.checkpoint is None or not Path(self._declaration.checkpoint).exists():
+            return
+        bound = BoundModule(self._declaration)
+        created = bound.read_weights(PERSONAL)
+        self._load_checkpoint(bound)
+        loaded = bound.read_weights(PERSONAL)
+        bound.clear_experts()
+        if names := [name for name in created if not np.array_equal(created[name], loaded[name])]:
+            raise InputError(
+                f"the checkpoint has other values of the personal tensors {names} than create_module, from "
+                "which each clinic starts them; load them in create_module, declare them as shared, or "
+                "remove them from the checkpoint"
+            )
 
     @functools.cached_property
     def _shared(self) -> Tensors:
@@ -55,11 +71,22 @@ class InitialWeights:
     @contextlib.contextmanager
     def _open_module(self) -> Iterator[BoundModule]:
         bound = BoundModule(self._declaration)
-        if (checkpoint := self._declaration.checkpoint) is not None:
-            try:
-                safetensors.torch.load_model(bound.module, checkpoint)
-            except (OSError, RuntimeError, safetensors.SafetensorError) as error:
-                raise InputError(f"cannot load safetensors checkpoint {checkpoint}: {error}") from None
+        self._load_checkpoint(bound)
         yield bound
         # Reference cycles would keep the module until a later collection.
         bound.clear_experts()
+
+    def _load_checkpoint(self, bound: BoundModule) -> None:
+        if (checkpoint := self._declaration.checkpoint) is None:
+            return
+        try:
+            missing, unexpected = safetensors.torch.load_model(bound.module, checkpoint, strict=False)
+        except (OSError, RuntimeError, safetensors.SafetensorError) as error:
+            raise InputError(f"cannot load safetensors checkpoint {checkpoint}: {error}") from None
+        patterns = self._declaration.personal
+        missing = [name for name in missing if not any(match_pattern(item, name) for item in patterns)]
+        if missing or unexpected:
+            raise InputError(
+                f"cannot load safetensors checkpoint {checkpoint}: it lacks the tensors {sorted(missing)}, "
+                f"and has the unknown tensors {sorted(unexpected)}"
+            )

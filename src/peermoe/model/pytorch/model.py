@@ -11,6 +11,7 @@ from peermoe.model.pytorch.declaration import Declaration
 from peermoe.model.pytorch.initial_weights import InitialWeights
 from peermoe.model.pytorch.probe import (
     compute_fingerprint,
+    detect_expert_aliases,
     detect_random_evaluation,
     detect_weight_normalisation,
 )
@@ -60,6 +61,18 @@ class TorchModel:
         self._initial_weights = InitialWeights(declaration, self.spec)
         self._has_random_evaluation = detect_random_evaluation(declaration, module)
         self._normalises_weights = detect_weight_normalisation(declaration, module)
+
+    def check_new_network(self) -> None:
+        """Raises InputError if clinics would run another model than the declared one.
+
+        An existing network has trained on what its clinics run, so it must still start.
+        """
+        self._initial_weights.check_personal_tensors()
+        if detect_expert_aliases(self._declaration, self.spec.fingerprint or None):
+            raise InputError(
+                "an expert's tensor shares its storage with another tensor, which ends when experts are "
+                "loaded; use one Parameter, and transpose or slice it in forward"
+            )
 
     def create_initial_weights(self, expert: int) -> Tensors | None:
         return self._initial_weights.read_weights(expert)

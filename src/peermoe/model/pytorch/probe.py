@@ -38,6 +38,16 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
     return Fingerprint(digest)
 
 
+def detect_expert_aliases(declaration: Declaration, declared: Fingerprint | None) -> bool:
+    """Whether the module computes other logits once each expert tensor has a storage of its own."""
+    (module := BoundModule(declaration)).clear_experts()
+    separated = compute_fingerprint(declaration, module)
+    module.clear_experts()
+    if not (declared and separated and declared.outputs and separated.outputs):
+        return False
+    return bool(np.abs(np.subtract(declared.outputs, separated.outputs)).max() > declared.tolerance)
+
+
 def detect_random_evaluation(declaration: Declaration, module: BoundModule) -> bool:
     """Whether a prediction draws random numbers, as a gate with `randn_like(x) * self.training` does."""
     with SeededGenerator(declaration.seed), torch.no_grad(), _restore_weights(module):
