@@ -246,3 +246,18 @@ def test_report_of_the_only_live_holder_starts_no_further_upload():
     network.messages.clear()
     network.report_shares("c0", declaration, [0, 0, 0])
     assert not network.list_messages(control.Holders)
+
+
+@pytest.mark.parametrize("name", ["c0", "c3"], ids=["author", "envelope"])
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_revocation_waits_for_an_absent_clinic_that_may_have_the_last_seed(name, has_restarted):
+    network = MaskedNetwork(4, domains="xxyz")
+    save_with_third_envelope(network)
+    network.reports["c1"] = {}
+    network.open_session("c1")
+    stop_clinics(network, "c0", "c3")
+    if has_restarted:
+        network.start_coordinator()
+    network.send_event(events.RevocationRequested(name, keeps_contributions=True))
+    network.advance_time(60)
+    assert not network.list_records(records.NodeRevoked)

@@ -17,7 +17,7 @@ from peermoe.ledger.witness import Append, Promise
 from peermoe.masking.ring import RingVector
 from peermoe.protocol.control import AuthoriseBatch, Merge, StartSum
 from peermoe.transport.limiter import URGENT_RANK
-from tests.deterministic.journalled_bugs import JOURNALLED_BUGS
+from tests.deterministic.journalled_bugs import JOURNALLED_BUGS, LAYOUT_BUGS
 
 
 class Mutation(NamedTuple):
@@ -312,6 +312,7 @@ MASKING_MUTATIONS = {
 }
 MUTATIONS |= {name: Mutation("system", *fields, "masked") for name, fields in MASKING_MUTATIONS.items()}
 MUTATIONS |= {name: Mutation("operator", edit.target, edit) for name, edit in JOURNALLED_BUGS.items()}
+MUTATIONS |= {name: Mutation("layouts", edit.target, edit) for name, edit in LAYOUT_BUGS.items()}
 # Only the schedules of `test_witness_addition.py` add witnesses.
 ADDITION_MUTATIONS = {
     "stale-membership": Mutation("ledger", "peermoe.ledger.recovery.Recovery.is_valid_for", lambda *_: True),

@@ -22,7 +22,8 @@ def run_schedules(arguments):
 @pytest.fixture(scope="module")
 def mutation_results():
     return {
-        result["mutation"]: result for result in run_schedules("--ledger 2000 --system 300 --mutations all")
+        result["mutation"]: result
+        for result in run_schedules("--ledger 2000 --system 300 --layouts 200 --mutations all")
     }
 
 

@@ -125,11 +125,18 @@ class ReplicaIndex:
         copies = []
         for blob in self.iterate_blobs():
             reporters = self.find_reporters(blob)
-            if clinic in (reporters if self.has_reported(clinic) else blob.holders):
+            if clinic in reporters or self._may_hold(clinic, blob):
                 copies.append(
                     (blob, [name for name in reporters if name != clinic and self.is_eligible(name)])
                 )
         return copies
+
+    def _may_hold(self, clinic: str, blob: LiveBlob) -> bool:
+        """Whether a clinic without a report may have a copy, or the key for an envelope that still counts."""
+        if not self.has_reported(clinic):
+            return clinic in (*blob.holders, blob.author, *blob.list_possible_keepers())
+        pending = blob.masked_contribution
+        return pending is not None and clinic in pending.masking.key_holders and not self.is_lost(blob)
 
     def iterate_blobs(self) -> Iterator[LiveBlob]:
         return chain.from_iterable(list_live_blobs(self._state, expert) for expert in self._state.versions)
