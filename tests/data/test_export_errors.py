@@ -3,7 +3,7 @@
 import pytest
 
 from peermoe.config import NoteFormat
-from peermoe.data.exports import RETRY_SECONDS, ExportDirectory, check_exports
+from peermoe.data.exports import DEBOUNCE_SECONDS, RETRY_SECONDS, ExportDirectory, check_exports
 from peermoe.data.notes import join_cells
 from peermoe.errors import InputError
 from tests.data.test_visits import LABELS, list_visits, write_exports
@@ -38,3 +38,17 @@ def test_exception_while_files_are_combined_keeps_the_notes_until_the_next_chang
     (tmp_path / "c.csv").unlink()
     snapshot = exports.poll_notes()
     assert (list_visits(snapshot.train), snapshot.problem) == ([("cough", "4")], None)
+
+
+def test_start_with_a_refused_test_file_trains_on_none_of_its_visits(tmp_path):
+    now = 1000.0
+    write_exports(tmp_path, "visit_id", {"train.csv": "1,cough,4;2,rash,5"})
+    (tmp_path / "test.csv").write_text(content := "visit_id,text,label\n2,rash \u00e9,5\n", "cp1252")
+    exports = ExportDirectory(tmp_path, LABELS, NoteFormat(), lambda: now)
+    snapshot = exports.poll_notes()
+    assert not snapshot.train.texts and "no note is trained on until" in snapshot.errors[-1]
+    (tmp_path / "test.csv").write_text(content, "utf-8")
+    exports.poll_notes()
+    assert exports.get_read_delay_s() == DEBOUNCE_SECONDS
+    now += DEBOUNCE_SECONDS
+    assert list_visits(exports.poll_notes().train) == [("cough", "4")]

@@ -5,6 +5,7 @@ import random
 import sqlite3
 from contextlib import closing
 
+import openpyxl
 import pytest
 
 from peermoe.config import NoteFormat
@@ -121,3 +122,23 @@ def test_equal_identifiers_of_two_systems_are_different_visits(tmp_path):
     read_visits(tmp_path, "visit_id", {"train.csv": "7,cough,4"})
     write_resources(tmp_path / "all.ndjson", create_visit("7", "ankle sprain", 3), modified_at=10)
     assert len(check_exports(tmp_path, LABELS, NoteFormat()).train.texts) == 2
+
+
+def test_export_of_an_earlier_month_does_not_revert_a_later_months_correction(tmp_path):
+    files = {"ed_2026-02.csv": "7,cough,5", "corrections.csv": "7,cough,1", "ed_2026-01.csv": "6,rash,4"}
+    visits, snapshot = read_visits(tmp_path, "visit_id", files)
+    assert (visits, snapshot.errors) == ([("cough", "1"), ("rash", "4")], [])
+
+
+def test_workbook_keeps_identifiers_of_16_digits(tmp_path):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["visit_id", "text", "label"])
+    for index in range(3):
+        workbook.active.append([2026013100000001 + index, "cough", 4])
+    workbook.save(tmp_path / "train.xlsx")
+    assert len(check_exports(tmp_path, LABELS, NoteFormat(id_column="visit_id")).train.texts) == 3
+
+
+def test_declared_identifiers_that_look_rounded_are_reported(tmp_path):
+    _, snapshot = read_visits(tmp_path, "ticket", {"a.csv": "1767225600123000000,cough,4"}, "ticket")
+    assert "look rounded" in snapshot.errors[0]

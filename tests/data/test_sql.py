@@ -1,5 +1,6 @@
 """The rows of a SQL query give the notes of the equivalent CSV file. The rows are synthetic."""
 
+import itertools
 import os
 import signal
 import time
@@ -262,3 +263,11 @@ def test_throttle_never_sleeps_while_a_query_holds_its_locks(sqlite_url, monkeyp
     monkeypatch.setattr("peermoe.clinic.ingestion.time.sleep", pauses.append)
     fetch_result(NoteFormat(sql_url=sqlite_url, sql_query=QUERY), progress.report_progress)
     assert (progress.report_count, pauses) == (1, [])
+
+
+def test_result_that_changes_at_every_poll_is_read(sqlite_url, tmp_path):
+    times, note_format = itertools.count(0, 1000), NoteFormat(sql_url=sqlite_url, sql_query=QUERY)
+    exports = ExportDirectory(tmp_path / "sql", LABELS, note_format, lambda: next(times))
+    for text in ("rash", "fall", "burn"):
+        execute_sql(sqlite_url, "UPDATE visits SET text = :text", {"text": text})
+        assert list(exports.poll_notes().train.texts) == [text]

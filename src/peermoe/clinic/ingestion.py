@@ -178,7 +178,9 @@ class NoteIngestion:
                     next_rotation_at = time.monotonic() + cpu_s / _ROTATION_CPU_SHARE
             else:
                 self._confirm_deletion()
-                await asyncio.sleep(max(_POLL_INTERVAL_S, min(self._idle_poll_cpu_times) / _POLL_CPU_SHARE))
+                read_delay_s = self._source.exports.get_read_delay_s() if self._source else math.inf
+                interval_s = min(min(self._idle_poll_cpu_times) / _POLL_CPU_SHARE, read_delay_s)
+                await asyncio.sleep(max(_POLL_INTERVAL_S, interval_s))
             await self.read_exports()
 
     async def prepare_notes(

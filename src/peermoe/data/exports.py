@@ -1,5 +1,6 @@
 """Follows a clinic's export directory, so that new and changed files are used without a restart."""
 
+import math
 import os
 import re
 import time
@@ -82,6 +83,8 @@ class _ExportFile:
     # The last valid notes, and when they were written in nanoseconds.
     export: tuple[Notes, int] | None = None
     error: str | None = None
+    # Whether it may be something else than an export.
+    is_other: bool = False
 
 
 class _Listing(NamedTuple):
@@ -154,6 +157,12 @@ def _is_test_file(path: Path) -> bool:
     """`test (1).csv` and `triage_test.csv` are test files, and `latest.csv` is not."""
     words = re.findall(r"[a-z]+", path.stem.lower())
     return bool({"test", "testset"}.intersection(words)) and "train" not in words
+
+
+def _may_be_other_file(path: Path, error: InputError) -> bool:
+    """An NDJSON file, or a text file or workbook without the columns, may be no export."""
+    suffix = path.suffix.lower()
+    return suffix == FHIR_SUFFIX or (isinstance(error, MissingHeaderError) and suffix not in (".csv", ".tsv"))
 
 
 def _describe_unsupported_file(path: Path) -> str | None:
@@ -263,6 +272,11 @@ class ExportDirectory:
         self._snapshot = snapshot or previous
         return snapshot
 
+    def get_read_delay_s(self) -> float:
+        """Return the time until a changed file is due. After a longer wait, it may have changed again."""
+        times = (file.read_at for file in self._files.values() if file.read_at is not None)
+        return math.inf if self._listing.error else min(times, default=math.inf) - self._clock()
+
     def _list_exports(self) -> _Listing:
         listing, sql = _list_directory(self._directory), self._reader.sql
         if not self._has_sql or listing.error:
@@ -314,6 +328,15 @@ class ExportDirectory:
         )
         exports = {path: file.export for path, file in files.items() if file.export}
         snapshot = self._reader.build_snapshot(exports, errors, listing.unread_entries, on_progress)
+        unread_tests = [
+            p
+            for p, file in files.items()
+            if _is_test_file(p) and file.size and not (file.export or file.is_other)
+        ]
+        # Notes that are in use stay so.
+        if unread_tests and not self._snapshot.train.texts:
+            message = f"no note is trained on until {unread_tests[0]} is read, because it may have its visit"
+            snapshot = replace(snapshot, train=Notes([], []), errors=[*snapshot.errors, message])
         return replace(
             snapshot,
             problem=self._classify_problem(snapshot),
@@ -355,7 +378,8 @@ class ExportDirectory:
                 file.fingerprint, file.modified_at = fingerprint, min(status.st_mtime, now)
                 file.changed_at = file.modified_at if self._is_first_poll else now
                 file.size = status.st_size
-                file.read_at = now if self._is_first_poll else file.changed_at + DEBOUNCE_SECONDS
+                is_whole = self._is_first_poll or (self._has_sql and path in sql.readers)
+                file.read_at = now if is_whole else file.changed_at + DEBOUNCE_SECONDS
             if file.read_at is not None and now >= file.read_at:
                 has_changed |= self._read_file(path, file, status, now, on_progress)
         return has_changed
@@ -365,14 +389,14 @@ class ExportDirectory:
     ) -> bool:
         """Return whether the notes or the error changed. A file that appears half-written changes neither."""
         if error_message := _describe_unsupported_file(path):
-            file.read_at, file.error = None, error_message
+            file.read_at, file.error, file.is_other = None, error_message, True
             return True
         notes = None
         try:
             with convert_input_errors(path):
                 notes = file.reader.read_notes(on_progress)
         except InputError as error:
-            error_message = str(error)
+            error_message, file.is_other = str(error), _may_be_other_file(path, error)
         if not self._is_first_poll and _has_changed(path, file.fingerprint):
             return False
         # At start there are no earlier notes to train on, so a valid last row counts as the end.
@@ -424,12 +448,7 @@ def check_exports(directory: Path, labels: Sequence[str], note_format: NoteForma
                     notes = reader.create_reader(path).read_notes()
                 exports[path] = notes, listing.statuses[path].st_mtime_ns
         except InputError as error:
-            # An NDJSON file, or a text file or workbook without the columns, may be something else.
-            lacks_header = isinstance(error, MissingHeaderError) and path.suffix.lower() not in (
-                ".csv",
-                ".tsv",
-            )
-            if not (lacks_header or path.suffix.lower() == FHIR_SUFFIX):
+            if not _may_be_other_file(path, error):
                 raise
             errors += [str(error)] * (str(error) not in errors)
     if all(map(_is_test_file, exports)):

@@ -28,23 +28,27 @@ class FileOrder:
     def __init__(self, modified_times: Mapping[Path, int], latest_days: Mapping[Path, float] = {}) -> None:
         """`modified_times` are in nanoseconds. `latest_days` has the date of a file's latest visit."""
         self._times, self._series = modified_times, {path: _get_series(path) for path in modified_times}
-        # Oldest first. Within a series the names decide, because copying changes the times.
-        self.paths = sorted(modified_times, key=lambda path: (modified_times[path], path.name))
         self._name_keys: dict[Path, tuple[float, list[int]]] = {}
         self._aliases: dict[Path, Path] = {}
-        series_indices: dict[str, list[int]] = {}
-        for index, path in enumerate(self.paths):
-            series_indices.setdefault(self._series[path], []).append(index)
-        for indices in series_indices.values():
-            keys = _compute_name_keys(paths := [self.paths[index] for index in indices])
+        series, ranks = dict[str, list[Path]](), dict[Path, tuple[int, str, int]]()
+        for path in sorted(modified_times, key=lambda path: (modified_times[path], path.name)):
+            series.setdefault(self._series[path], []).append(path)
+        for name, paths in series.items():
+            # Within a series the names decide, because copying changes the times.
+            keys = _compute_name_keys(paths)
             # A number may start again, as from `hour_23` to `hour_00`. Times and visits together outweigh it.
             days = [latest_days.get(path, 0) for path in paths]
             is_chronological = all(days) and days[0] < days[-1] and all(a <= b for a, b in pairwise(days))
             if is_chronological and not any(day for day, _ in keys.values()):
                 keys = {path: (day, [modified_times[path]]) for path, day in zip(paths, days, strict=True)}
             self._name_keys |= keys
-            for index, path in zip(indices, sorted(paths, key=keys.__getitem__), strict=True):
-                self.paths[index] = path
+            # A file that is exported again stays before its successors, and does not make them newer.
+            time_ns = modified_times[paths[-1]]
+            for index, path in reversed(list(enumerate(sorted(paths, key=keys.__getitem__)))):
+                time_ns = min(time_ns, modified_times[path])
+                ranks[path] = time_ns, name, index
+        # Oldest first.
+        self.paths = sorted(ranks, key=ranks.__getitem__)
 
     def add_alias(self, alias: Path, path: Path) -> None:
         """`alias` is as old as `path`."""

@@ -245,6 +245,11 @@ class _NoteParser:
                 f"{self._path}: the header lacks id_column {self._note_format.id_column!r}, so its rows "
                 "neither replace other rows of their visits nor are replaced"
             )
+        if self._note_format.id_column and 2 * self._identifiers.rounded_count > note_count:
+            problems.append(
+                f"{self._path}: the values of id_column look rounded by a spreadsheet, so its rows neither "
+                "replace other rows of their visits nor are replaced; start each value with a letter"
+            )
         try:
             timestamps = self._date_columns.compute_timestamps(report_progress)
         except AmbiguousOrderError as error:

@@ -113,7 +113,9 @@ def format_number(value: float, number_format: str) -> str:
     # A colour, a symbol or the dash of an accounting format does not replace the value.
     if not (section.placeholders or any(map(str.isalnum, section.literals[0])) or is_hidden_zero):
         return format_number(value, "General")
-    magnitude = Decimal(f"{abs(value):.15g}").scaleb(2 * section.percent_count)
+    # An integer has no binary noise, and may be an identifier of over 15 digits.
+    spelling = str(abs(value)) if isinstance(value, int) else f"{abs(value):.15g}"
+    magnitude = Decimal(spelling).scaleb(2 * section.percent_count)
     digits = _format_digits(magnitude, "".join(section.placeholders))
     # In a format such as `000"/"00`, the groups are filled from the right and the first takes the rest.
     text = section.literals[-1]

@@ -45,6 +45,21 @@ def _split_header(lines: list[str], delimiter: str, is_final: bool) -> tuple[lis
         return next(csv.reader(lines[:1], delimiter=delimiter, skipinitialspace=True)), 1
 
 
+def _has_wider_header(lines: list[str], names: set[str]) -> bool:
+    """Whether a table of several columns has one of `names`, so that a line with only that is its title."""
+    for delimiter in _DELIMITERS:
+        rows = [_split_header([line], delimiter, is_final=True)[0] for line in lines if line.strip()]
+        for index, cells in enumerate(rows[:-1]):
+            # A note of the one column may have its name too, as in `chief complaint, cough`.
+            if len(cells) > 1 and not names.isdisjoint(map(normalise_name, cells)):
+                following = rows[index + 1 : index + 9]
+                if all(
+                    len(row) == len(cells) and names.isdisjoint(map(normalise_name, row)) for row in following
+                ):
+                    return True
+    return False
+
+
 def find_header(
     path: Path, content: io.StringIO, columns: Sequence[str], is_final: bool = True
 ) -> tuple[int, str, list[str]]:
@@ -68,7 +83,11 @@ def find_header(
             names = set(map(normalise_name, cells))
             absent_columns = [column for column in columns if normalise_name(column) not in names]
             if not absent_columns and (
-                len(cells) > 1 or not line.rstrip("\r\n").endswith(tuple(_DELIMITERS))
+                len(cells) > 1
+                or not (
+                    line.rstrip("\r\n").endswith(tuple(_DELIMITERS))
+                    or _has_wider_header(lines[index + 1 :], names)
+                )
             ):
                 content.seek(ends[index + line_count - 1])
                 return index + line_count, delimiter if len(cells) > 1 else _UNIT_SEPARATOR, cells

@@ -78,8 +78,12 @@ class IdentifierColumns:
         self._hashes = {index: array("q") for index in {*self._names, self._visit_index} - {-1}}
         indices = (index for index, name in enumerate(names) if _REVISION_NAME_PATTERN.fullmatch(name))
         self._revisions = {index: array("d") for index in indices if self.id_column}
+        self.rounded_count = 0
 
     def add_row(self, cells: Sequence[str]) -> None:
+        self.rounded_count += bool(
+            self.id_column and _ROUNDED_PATTERN.fullmatch(cells[self._visit_index].strip())
+        )
         for index, hashes in self._hashes.items():
             hashes.append(hash_identifier(cells[index]))
             if "E+" in cells[index]:
