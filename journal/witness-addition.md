@@ -24,10 +24,10 @@ My first design recovered with the known witnesses and only then read the newer 
 were in the lost domain, so the guess includes every voter that connects. The lease's majority needed the same.
 
 **Old disks in a whole domain.** Two quorums that each survive the loss of a domain can share only the third, so no quorum rule covers an old domain together with an unreachable one.
-But an old domain alone would lose a commit if the recovery took the first quorum to answer. It now waits up to 0.5 s for every connected witness. A frozen witness costs a takeover that long.
+But an old domain alone would lose a commit if the recovery took the first quorum to answer. It waited up to 0.5 s for every connected witness, until [a proof](recovery-proof.md) replaced that.
 
 **Checks.** I first added the change to the existing ledger schedules. 2,000 seeds passed, and so did both deliberate bugs (no joint quorums, no check of the guess): an epoch there
 rarely lives for the three commits that expose them. Schedules with longer steps and bare quorums find both within 400 seeds. Without the bugs, 2,000 of them passed, with
 1,738 additions, 7,399 wrong guesses and 5,164 lost disks.
 
-**Limits.** Witnesses cannot be removed, only moved. If every founding witness and a coordinator lose their disks together, that looks like a new network to that coordinator, so status warns of founders in one domain.
+**Limits.** Witnesses cannot be removed, only moved. Founders that are all in one domain can return with old disks and hide the additions, so status warns of them.

@@ -30,6 +30,7 @@ def start_recovery(deployment):  # noqa: F811
         deployment.start_coordinator(coordinator)
     for name in ("north", "south"):
         deployment.start_node(name)
+    deployment.accept_possible_loss()
 
 
 def test_claims_on_two_coordinators_start_the_ledger(deployment):  # noqa: F811

@@ -61,6 +61,8 @@ def test_a_withdrawn_witness_does_not_complete_a_recovery(deployment, tmp_path):
     deployment.join_clinic("north", invitation)
     for name in (lagging_host, wiped_host, "north"):
         deployment.start_node(name)
+    # Not even the operator's consent lets the withdrawn key take part.
+    deployment.accept_possible_loss()
     wait_until(lambda: is_active(deployment) or "no valid `join`" in deployment.read_log(COORDINATOR))
     deployment.start_node(holder)
     deployment.wait_for_ready(COORDINATOR)

@@ -92,12 +92,14 @@ def test_recovery_waits_for_consent_and_then_numbers_only_rise(cluster):
     wait_for_connection(cluster, name)
     start_witnesses()
     assert f"to {version} of expert 0" in wait_for_refusal(cluster)
-    assert f"to {version} of expert 0" in run_command(cluster, "accept-loss").stdout
+    assert f"to {version} of expert 0" in run_command(cluster, "accept-loss", "--reason", "restore").stdout
     assert get_version(cluster, name) > version
     assert wait_for_approved(cluster, name, 0) > approved_version
     assert merge_delta(cluster, name) > version + 1
     assert promote_release(cluster, name, "new") > approved_version
     assert len(cluster.read_ledger("records_lost")) == 1
+    (consent,) = cluster.read_ledger("loss_accepted")
+    assert consent["actor"] and consent["time"] and consent["reason"] == "restore"
     run_command(cluster, "audit", "--repair-timeout", 60)
 
 

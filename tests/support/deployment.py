@@ -98,6 +98,15 @@ class Deployment(NodeApis, CommandDriver):
 
         return wait_until(find_active)
 
+    def accept_possible_loss(self):
+        """Give the consent that a start needs after a majority of the witnesses has lost its logs."""
+
+        def send_consent():
+            answer = self.send_request(COORDINATOR, "POST", "/v1/accept-loss", {})
+            return answer.status == 200 and answer.parse_json()["loss"]
+
+        assert "may lack committed records" in wait_until(send_consent)
+
     def wait_for_prediction(self, name, body):
         def find_answer():
             response = self.send_request(name, "POST", "/v1/predict", body)

@@ -501,8 +501,6 @@ class LedgerDriver:
             ),
             timeout_s,
         )
-        if self._votes.find_leader():
-            self.loss_gate.loss = None
 
     async def raise_when_fenced(self) -> None:
         await self.changed.wait_until(self._is_fenced)
@@ -580,6 +578,7 @@ class LedgerDriver:
         """
         while True:
             await self._wait_for_lease_expiry(replica)
+            self.loss_gate.drop_outdated_loss(replica.state)
             self._recovery_witnesses, self._recovery_voters = set(), set()
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)

@@ -24,6 +24,7 @@ class LossGate:
         # What the last adopted log lacked. It is remembered, because its clinics may disconnect.
         self.loss: RecordsLost | None = None
         self._seen: dict[str, Evidence] = {}
+        self._adopted_epoch = 0
         # The operator's consent, and the last sequence of the log to which it applies.
         self._consent: tuple[LossAccepted, int] | None = None
 
@@ -54,10 +55,15 @@ class LossGate:
             loss = loss or create_loss(state.sequence, {"this coordinator": replaced.last_sequence})
         if doubt:
             loss = msgspec.structs.replace(loss or create_loss(state.sequence, {}), doubt=doubt)
-        self.loss = loss
+        self.loss, self._adopted_epoch = loss, state.epoch
         if self.is_blocking:
             logger.error("%s", self.describe_wait())
         return self.is_blocking
+
+    def drop_outdated_loss(self, followed: LedgerState) -> None:
+        """A rival's lease alone does not end the wait, because that candidate may be waiting too."""
+        if followed.epoch > self._adopted_epoch:
+            self.loss = None
 
     def take_start_records(self, epoch: int) -> list[Record]:
         """Return the records that follow `EpochStarted`, once `check_log` has returned False."""
