@@ -33,8 +33,10 @@ def create_local_spec(spec: ModelSpec, config: ClinicConfig) -> ModelSpec:
 
 
 def create_current_spec(config: ClinicConfig, genesis: NetworkCreated) -> ModelSpec:
-    """Raises InputError, also for a setting of a column that no model of `genesis` has."""
-    specs = (genesis.model, *(model.spec for model in genesis.earlier_models or ()))
+    """Raises InputError, also for a setting of a column that the model lacks, which may be misspelt."""
+    earlier_specs = [model.spec for model in genesis.earlier_models or ()]
+    # A rollback restores a model without asking the clinics, whose settings are those of a later one.
+    specs = [genesis.model, *(earlier_specs if genesis.model in earlier_specs else ())]
     check_known_columns(config.notes, [spec.get_columns() for spec in specs])
     return create_local_spec(restrict_vocabulary(genesis.model, genesis), config)
 

@@ -69,7 +69,7 @@ class ModelPreparation:
         """`snapshot` has the clinic's current notes."""
         genesis = self._context.genesis
         try:
-            # Once the ledger has dropped the earlier models, their columns look like misspelt ones.
+            # `load_model` accepts more settings for an earlier model, until the ledger drops a later one.
             check_known_columns(self._config.notes, [request.model.spec.get_columns()])
         except InputError as error:
             raise RefusalError("bad_configuration", str(error)) from None

@@ -1,0 +1,98 @@
+"""Which settings and which filter a clinic applies to each of its network's models."""
+
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from peermoe.clinic.local_spec import create_current_spec, list_equivalent_model_ids
+from peermoe.columns.declaration import parse_declaration
+from peermoe.config import ApiConfig, ClinicConfig, Credentials, NoteFormat
+from peermoe.data.schema import bind_model_columns
+from peermoe.errors import InputError
+from peermoe.ledger.models import compute_model_id, describe_model, set_model
+from peermoe.ledger.records import ModelDescription, NetworkCreated
+from peermoe.model.conversion import check_filter
+from peermoe.model.registry import create_spec, set_training_options
+from peermoe.text import TextFilter, Vocabulary
+
+NAME, WORD = "wojciechowski", "cardarr"
+GLUCOSE = "glucose:number:mg/dL"
+
+
+def create_genesis(*declarations, **fields):
+    spec = create_spec("builtin", "12345", columns=["text", *map(parse_declaration, declarations)])
+    spec = msgspec.structs.replace(spec, **fields)
+    return NetworkCreated(network="test", model=spec, encoding="lowrank", witnesses={}, initial_digests={})
+
+
+def create_config(**fields):
+    path = Path()
+    return ClinicConfig(
+        state_directory=path,
+        genesis_file=path,
+        credentials=Credentials(ca_file=path, certificate_file=path, key_file=path),
+        api=ApiConfig(port=1, token_file=path),
+        coordinator_addresses=["coordinator:1"],
+        **fields,
+    )
+
+
+def replace_model(genesis, spec):
+    return set_model(genesis, ModelDescription(spec, {}))
+
+
+@pytest.mark.parametrize(
+    ("vocabulary", "own_words", "expected"),
+    [
+        (Vocabulary(is_closed=False), None, [WORD]),
+        (Vocabulary(additions=(WORD, NAME)), None, [WORD]),
+        (Vocabulary(additions=(NAME,)), None, []),
+        (Vocabulary(additions=(WORD, NAME)), NAME, [WORD, NAME]),
+    ],
+)
+def test_only_the_clinic_can_let_a_further_word_pass(tmp_path, vocabulary, own_words, expected):
+    founded = create_genesis(vocabulary=Vocabulary(additions=(WORD,)))
+    genesis = replace_model(founded, msgspec.structs.replace(founded.model, vocabulary=vocabulary))
+    (path := tmp_path / "words.txt").write_text(own_words or "")
+    spec = create_current_spec(create_config(vocabulary=own_words and path), genesis)
+    filtered = TextFilter(spec.vocabulary).filter_text(f"cough {WORD} and {NAME}")
+    assert [word for word in (WORD, NAME) if word in filtered] == expected
+
+
+def test_coordinator_refuses_to_turn_the_filter_off():
+    with pytest.raises(InputError, match="only a clinic"):
+        check_filter(create_genesis().model, create_genesis(vocabulary=Vocabulary(is_closed=False)).model)
+
+
+def test_only_a_restored_model_accepts_the_unit_of_another_models_column():
+    founded = create_genesis("heartrate:number")
+    extended = replace_model(founded, create_genesis("heartrate:number", GLUCOSE).model)
+    restored = set_model(extended, describe_model(founded))
+    config = create_config(notes=NoteFormat(columns=("glucose:number:mmol/L",)))
+    assert create_current_spec(config, extended).get_columns()[2].local_unit
+    assert create_current_spec(config, restored) == founded.model
+    with pytest.raises(InputError, match="not among"):
+        create_current_spec(config, founded)
+    config = create_config(notes=NoteFormat(columns=("glucoes:number:mmol/L",)))
+    with pytest.raises(InputError, match="not among"):
+        create_current_spec(config, restored)
+
+
+def test_present_settings_replace_those_of_a_release_column_by_column():
+    spec = create_genesis(GLUCOSE, "heartrate:number").model.apply_local_units(["glucose:number:mmol/L"])
+    sources = "glucose=Observation:1", "heartrate=Observation:2"
+    kept = bind_model_columns(NoteFormat(fhir_sources=("later=Observation:3",)), spec.get_columns(), sources)
+    assert (kept.declarations, kept.fhir_sources) == (spec.get_columns(), sources)
+    present = NoteFormat(columns=(GLUCOSE,), fhir_sources=("Heart Rate=Observation:4",))
+    changed = bind_model_columns(present, spec.get_columns(), sources)
+    assert changed.declarations[1].local_unit == changed.declarations[1].unit
+    assert changed.fhir_sources == (*present.fhir_sources, sources[0])
+
+
+def test_stored_fit_outlasts_only_a_change_of_training_settings():
+    founded = create_genesis(GLUCOSE)
+    tuned = replace_model(founded, set_training_options(founded.model, {"sample_size": 9}))
+    assert list_equivalent_model_ids(tuned) == {compute_model_id(founded), compute_model_id(tuned)}
+    reduced = replace_model(tuned, create_genesis().model)
+    assert list_equivalent_model_ids(reduced) == {compute_model_id(reduced)}
