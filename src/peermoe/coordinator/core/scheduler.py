@@ -351,11 +351,18 @@ class Scheduler:
         elif self.shared_sample_size is None:
             return "the last shared step is still running"
         elif budget := self._state.genesis.model.privacy:
-            # The round would spend its part of the budget without a sum.
-            live = self._fleet.list_live_members()
-            count = sum(bool(member.health and member.health.is_training) for member in live)
-            if count < budget.min_clinic_count:
-                return f"{count} of the {budget.min_clinic_count} clinics that share the noise are live"
+            return self._describe_private_wait(budget.min_clinic_count)
+        return ""
+
+    def _describe_private_wait(self, min_clinic_count: int) -> str:
+        """A round spends its part of the budget even if it has no sum, or no holders for the result."""
+        fleet = self._fleet
+        live = [member for member in fleet.list_live_members() if fleet.is_reachable(member.name)]
+        count = sum(bool(member.health and member.health.is_training) for member in live)
+        if count < min_clinic_count:
+            return f"{count} of the {min_clinic_count} clinics that share the noise are live"
+        if len(fleet.domains.choose_holders(sorted(filter(fleet.can_accept, fleet.inbound_names)))) < 2:
+            return "the round's result needs two holders with room, in different failure domains"
         return ""
 
     def _describe_limit(self) -> str:
