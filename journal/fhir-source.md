@@ -17,3 +17,17 @@ A conditional deletion names no resource, and is reported. The default text is n
 Only synthetic resources were tested; no export of a real record system was available.
 
 **Test.** `tests/data/test_fhir.py`
+
+## Every value is used or reported
+
+The first reader took one value for each column, so a discarded note looked like an absent one. `visit.py` now returns, beside the cells, every value that is not in one, with a reason.
+
+| What a card does with an unused, readable value | Outcome |
+|---|---|
+| Join the texts of all sources | Not built. `reasonCode` may hold the final diagnosis, and every site's training notes would change. |
+| Withhold each mild label | Not built. A record system that sends a note, a complaint and a second pulse would never get one. |
+| **Predict again with each value, and with all** | Chosen. A mild label stands if no such answer is more urgent or an abstention. Over 256 values are not tested, and withhold it. |
+
+A time is an interval, so a date alone may be earlier or later than a reading of that day. `DocumentReference.date` gives no age, because a migration rewrites it.
+
+**Test.** `tests/data/test_fhir_properties.py`

@@ -11,7 +11,7 @@ found automatically. `id` numbers rows, `visit_number` counts one patient's visi
 | The one with the later visits | Wrong for a file of corrections, which has only old visits |
 | By name | Wrong for `corrections.csv` beside `train.csv` |
 | By modification time | Wrong after a copy or a restore, which rewrites the times in any order |
-| **Names within a series, otherwise times** | Chosen. `hour_23.csv` followed by the next day's `hour_00.csv` is still misordered, so a name needs its date. |
+| **Names within a series, otherwise times** | Chosen. Where that [proves no order](bugs/superseded-labels-train.md), the files are reported. |
 
 **Wrong guesses.**
 
