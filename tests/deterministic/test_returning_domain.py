@@ -24,7 +24,7 @@ def test_return_of_a_domain_delays_a_round_by_under_a_second():
         for return_time_s in (0.05, 0.1, 0.15):
             disk_images.update({node.name: node.stop_process() for node in nodes})
             network.advance_time(30)
-            wait_for_repair(network)
+            wait_for_repair(network, has_two_domains=True)
             assert network.run_round().inclusion == 1
             network.advance_time(10)
             delays_s.append(network.run_round(start_domain, return_time_s).closed_s - expected_s)
