@@ -77,7 +77,7 @@ at a start, and only if that key is not connected. This also replaced the provis
 
 **Limits.** A copy of `state` honours its tokens until it reaches the ledger, and so does a machine that was off while another ran the ledger. If that machine then starts
 the ledger while the witness's present host is off, its unrevoked `join` takes the witness. Without a clock, that is the same history as a recovery.
-Likewise no revocation can name an API token that only some other backup has.
+[The sequence now decides](bugs/stale-credentials.md) for a machine with a copy of the ledger, and a token that only a backup has is revoked.
 
 **Wrong guesses.**
 

@@ -320,6 +320,25 @@ async def test_the_newest_of_repeated_joins_gets_the_witness_after_a_restart(net
     assert network.state.revoked_keys >= {get_fingerprint(reply.witness) for reply in replies[:-1]}
 
 
+@pytest.mark.parametrize("timing", ["joins before", "joins after", "invites after"])
+async def test_a_machine_that_was_off_gives_no_moved_witness_to_its_old_invitation(
+    network, monkeypatch, timing
+):
+    stored_copy = mock.Mock(sequence=network.state.sequence, **{"invitations.unused": {}})
+    monkeypatch.setattr(offline_store, "read_stored_state", lambda _: stored_copy)
+    standby = network.create_standby()
+    token = standby.create_token("north", "witness-2", is_recovery=True)
+    reply = await standby.enrol_key(token) if timing == "joins before" else None
+    present = await network.enrol_key(network.create_token("south", "witness-2", is_replacement=True))
+    standby.restart_registrar()
+    if timing == "invites after":
+        token = standby.create_token("north", "witness-2", is_recovery=True)
+    reply = reply or await standby.enrol_key(token)
+    await standby.start_epoch()
+    expected = reply if timing == "invites after" else present
+    assert get_witness_keys(network) == {get_fingerprint(expected.witness)}
+
+
 async def test_a_replaced_host_recovers_its_witness(network):
     await network.recover_witness("north")
     await network.start_epoch()

@@ -94,7 +94,9 @@ class Registrar:
         projected = create_state(state.genesis)
         for field in ("sequence", *LedgerState.CREDENTIAL_FIELDS):
             setattr(projected, field, copy.deepcopy(getattr(state, field)))
-        for record in rules.iterate_offline_records(projected, self._collect_changes(), {}):
+        for record in rules.iterate_offline_records(
+            projected, self._collect_changes(), {}, self._list_current_identifiers()
+        ):
             projected.apply_record(record)
         if key in projected.revoked_keys:
             raise RefusalError("forbidden", f"the invitation of this key of {name} is void")
@@ -308,7 +310,9 @@ class Registrar:
                 for other in changes.list_entries("used"):
                     _check_other_use(other, invitation, keys, is_founding, is_name_checked)
                 issued_at_ms = None if invitation.is_recorded else invitation.issued_at_ms
-                sequence = max(state.sequence, entry.sequence if entry else 0)
+                sequence = entry.sequence if entry else 0
+                if state.epoch and not (sequence and invitation.identifier in self._earlier_identifiers):
+                    sequence = max(state.sequence, sequence)
                 changes.entries = [other for other in changes.entries if other is not entry]
                 changes.entries.append(
                     Entry(
@@ -334,13 +338,17 @@ class Registrar:
         ]
         return msgspec.structs.replace(changes, entries=entries)
 
+    def _list_current_identifiers(self) -> set[str]:
+        return {entry.identifier for entry in self.read_local_changes().entries} - self._earlier_identifiers
+
     def _collect_changes(self) -> OfflineChanges:
         """This machine's entries count as the newest."""
         changes = self._mark_current(self.read_local_changes())
         return msgspec.structs.replace(changes, entries=[*self._remote_entries, *changes.entries])
 
     def _apply_changes(self, changes: OfflineChanges, starting_keys: Mapping[str, str] | None = None) -> None:
-        for record in rules.iterate_offline_records(self._require_state(), changes, starting_keys):
+        current = self._list_current_identifiers() if starting_keys is not None else set()
+        for record in rules.iterate_offline_records(self._require_state(), changes, starting_keys, current):
             self._ledger.apply_records(record)
 
     def _require_state(self) -> LedgerState:

@@ -1,6 +1,6 @@
 """The records with which the ledger decides an enrolment, or a machine's offline changes. No I/O."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 
 from peermoe.enrolment.offline_store import Entry, OfflineChanges
 from peermoe.errors import RefusalError
@@ -62,12 +62,16 @@ def list_enrolment_records(state: LedgerState, *enrolments: NodeEnrolled) -> lis
 
 
 def iterate_offline_records(
-    state: LedgerState, changes: OfflineChanges, starting_keys: Mapping[str, str] | None = None
+    state: LedgerState,
+    changes: OfflineChanges,
+    starting_keys: Mapping[str, str] | None = None,
+    current_identifiers: Set[str] = frozenset(),
 ) -> Iterator[Record]:
     """The caller applies each record to `state` before it takes the next. A repeat yields nothing.
 
     `starting_keys` has each connected witness's key while an epoch starts. A ledger that already runs did not
-    need the recovery, which may be much older than the witness's present key.
+    need the recovery, which may be much older than the witness's present key. `current_identifiers` are
+    known to follow all records of `state`.
     """
     index, known_ms = state.invitations, state.invitation_cutoffs_ms
     new_entries = [entry for entry in changes.entries if not is_decided(state, entry.identifier)]
@@ -78,6 +82,13 @@ def iterate_offline_records(
         if entry.kind == "issued"
         and all(index.sequences.get(name, 0) <= entry.sequence for name in entry.names)
     }
+    # So may a `join`. The sequence 0 is that of a machine without a copy, whose entries have no known order.
+    stale = {
+        entry.identifier
+        for entry in changes.list_entries("used")
+        if 0 < entry.sequence < index.sequences.get(entry.names[1], 0)
+        and not (entry.identifier in current_identifiers or entry.identifier in index.unused)
+    }
     if later_ms := {
         name: value for name, value in changes.cutoffs_ms.items() if value > known_ms.get(name, 0)
     }:
@@ -85,7 +96,7 @@ def iterate_offline_records(
     for entry in new_entries:
         if entry.kind == "revocation":
             yield InvitationsChanged(withdrawn=(entry.identifier,), revoked_names=entry.names)
-    yield from _iterate_used_records(state, changes.list_entries("used"), starting_keys)
+    yield from _iterate_used_records(state, changes.list_entries("used"), stale, starting_keys)
     void_entries = [
         entry
         for entry in changes.entries
@@ -106,7 +117,7 @@ def iterate_offline_records(
 
 
 def _iterate_used_records(
-    state: LedgerState, entries: list[Entry], starting_keys: Mapping[str, str] | None
+    state: LedgerState, entries: list[Entry], stale: Set[str], starting_keys: Mapping[str, str] | None
 ) -> Iterator[Record]:
     """Enrol or revoke each key of `entries`. A witness goes to its connected host, or else to the newest."""
     connected_keys, settled_witnesses = set((starting_keys or {}).values()), set()
@@ -117,6 +128,7 @@ def _iterate_used_records(
             has_host = state.has_had_host(witness.name)
             may_replace = (
                 starting_keys is not None
+                and entry.identifier not in stale
                 and witness.name not in settled_witnesses
                 and connected_keys.isdisjoint(keys)
                 and not (entry.is_founding and has_host)
