@@ -20,9 +20,17 @@ VARIANTS = [
 ]
 
 
-def predict_probabilities(cluster):
-    answer = cluster.post_json(cluster.clinic_names[0], "/v1/predict", {"texts": VARIANTS})
-    return [prediction["probabilities"] for prediction in answer["predictions"]]
+def predict_variants(cluster):
+    return cluster.post_json(cluster.clinic_names[0], "/v1/predict", {"texts": VARIANTS})["predictions"]
+
+
+def check_rows(rows, is_name_removed):
+    """A word that passes the filter reaches the model, which has not trained it."""
+    assert all(row["probabilities"] == rows[0]["probabilities"] for row in rows[: 3 + is_name_removed])
+    words = [" ".join(entry["reason"] for entry in row["ignored"]).split() for row in rows]
+    assert words[0] == words[1] == words[2]
+    assert set(words[4]) == {*words[0], "untrained_words:", "zzyzx"}
+    assert ("name_or_identifier" in words[3]) == is_name_removed == ("quarrington" not in words[3])
 
 
 def export_vocabulary(cluster):
@@ -37,8 +45,7 @@ def test_vocabulary_applies_everywhere_and_changes_on_resumption(tmp_path):
     arguments = ("--keep-running", "--rounds", 2, "--vocabulary", tmp_path / "words.txt")
     with LocalCluster(tmp_path, *arguments, clinic_count=4) as cluster:
         cluster.wait_for_report()
-        probabilities = predict_probabilities(cluster)
-        assert [row == probabilities[0] for row in probabilities] == [True, True, True, True, False]
+        check_rows(predict_variants(cluster), is_name_removed=True)
         assert export_vocabulary(cluster).additions == ("zzyzx",)
         command = [
             "predict",
@@ -48,10 +55,7 @@ def test_vocabulary_applies_everywhere_and_changes_on_resumption(tmp_path):
             tmp_path / "notes.csv",
         ]
         lines = subprocess.check_output([*PEERMOE, *command]).splitlines()
-        offline = [json.loads(line)["probabilities"] for line in lines]
-        assert [row == offline[0] for row in offline] == [True, True, True, True, False]
-        name_entry = {"field": "text", "reason": "name_or_identifier"}
-        assert [json.loads(line)["ignored"] for line in lines] == [[], [], [], [name_entry], []]
+        check_rows(list(map(json.loads, lines)), is_name_removed=True)
         answer = cluster.post_json(cluster.clinic_names[0], "/v1/predict", {"texts": ["no puede respirar"]})
         (prediction,) = msgspec.convert(answer, Predictions).predictions
         assert (prediction.label, prediction.ignored) == (
@@ -62,6 +66,5 @@ def test_vocabulary_applies_everywhere_and_changes_on_resumption(tmp_path):
         cluster.stop_launcher()
         cluster.start_launcher("--keep-running", "--rounds", 0, "--vocabulary", "none")
         cluster.wait_for_response(cluster.clinic_names[0], "/readyz")
-        probabilities = predict_probabilities(cluster)
-        assert [row == probabilities[0] for row in probabilities] == [True, True, True, False, False]
+        check_rows(predict_variants(cluster), is_name_removed=False)
         assert not export_vocabulary(cluster).is_closed

@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from peermoe.enrolment.restoration import create_restored_genesis
 from tests.cli.test_columns import write_glucose_export
 from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe, wait_until
+from tests.upgrade.predict_with_columns import create_visits
 
 
 def predict_with_columns(directory, **environment):
@@ -24,6 +26,11 @@ def test_export_keeps_its_answers_and_declares_its_fitted_units(extract_commit, 
     assert {row["label"] for row in expected} == {"2", "4", None}
     refusals = [{"field": "glucose", "reason": "incompatible_unit"} in row["ignored"] for row in expected]
     assert sum(refusals[:400]) < 50 < 200 < sum(refusals[400:])
+    # The network has no column for a heart rate, and has never trained a critical one.
+    for row, (values, _) in zip(expected, 2 * list(create_visits(random.Random(1), 400, True)), strict=True):
+        if "HR 170" in values[0]:
+            row["ignored"].append({"field": "text", "reason": "untrained_value"})
+            row |= {"label": None, "abstain_reason": "unreadable_input"} if row["label"] == "4" else {}
     assert predict_with_columns(tmp_path) == expected
     spec = create_restored_genesis("new", tmp_path / "shared", ModelSettings()).model
     assert [column.format_declaration() for column in spec.declarations[:3]] == [

@@ -21,7 +21,6 @@ from peermoe.config import NoteFormat
 from peermoe.data.exports import check_export_file, check_exports
 from peermoe.data.notes import Notes
 from peermoe.errors import InputError
-from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.evaluation import Evaluation, evaluate_predictions
 from peermoe.model.prediction import parse_rows
 
@@ -43,9 +42,7 @@ def _read_test_notes(source: ModelSource, labels: Sequence[str], note_format: No
     return notes
 
 
-def _parse_urgent_indices(text: str | None, labels: Sequence[str]) -> list[int]:
-    if text is None:
-        return find_urgent_indices(labels)
+def _parse_urgent_indices(text: str, labels: Sequence[str]) -> list[int]:
     urgent_labels = options.parse_labels(text)
     if not set(urgent_labels) <= set(labels):
         raise InputError(f"--urgent-labels is {text!r}; expected some of: {', '.join(labels)}")
@@ -146,7 +143,9 @@ def evaluate_model(
         predictor.labels,
         predictor.create_note_format(text_column, label_column, file_encoding),
     )
-    urgent_indices = _parse_urgent_indices(urgent_labels, labels)
+    urgent_indices = (
+        predictor.urgent_indices if urgent_labels is None else _parse_urgent_indices(urgent_labels, labels)
+    )
     if input_file:
         notes = check_export_file(input_file, labels, note_format)
     else:

@@ -126,6 +126,9 @@ def _inherit_settings(old: ModelSpec, overrides: dict[str, Any]) -> ModelSetting
         names = set(OPTIONS_TYPES[old.name].__struct_fields__ if old.name in OPTIONS_TYPES else old.options)
         names.difference_update(_PINNED_OPTIONS if "encoder" in given else ())
         kept = {name: value for name, value in old.options.items() if name in names}
+        if "revision" in names:
+            # It changes how the kept weights are read, so only the operator raises it.
+            kept.setdefault("revision", 1)
         overrides = overrides | {"options": kept | given}
         # Each label adds a row to these tensors. With the same total size, no row would fit any more.
         fields["expert_bytes"] = 4 * sum(

@@ -15,6 +15,7 @@ from peermoe.columns.migration import resolve_column
 from peermoe.config import NoteFormat
 from peermoe.data.schema import bind_columns, expand_explicit_columns
 from peermoe.errors import InputError
+from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.export import OfflineModel
 from peermoe.model.registry import resolve_factory
 from peermoe.protocol.answers import Channel
@@ -60,6 +61,7 @@ class Predictor:
     # How the clinic reads its own exports.
     note_format: NoteFormat
     predict_batch: Callable[[Sequence[Note]], list[Row]]
+    urgent_indices: Sequence[int] = ()
 
     def create_note_format(
         self, text_columns: Sequence[str] | None, label_column: str | None, encoding: str | None
@@ -114,6 +116,7 @@ def open_predictor(source: ModelSource) -> Predictor:
             model.spec.get_columns(),
             NoteFormat(),
             lambda texts: model.predict_texts(texts).format_rows(labels),
+            model.spec.list_urgent_indices(),
         )
     api = find_clinic(source.config, source.cluster, source.clinic)
     schema = api.request_json("GET", "/v1/schema" + (f"?channel={source.channel}" if source.channel else ""))
@@ -129,4 +132,6 @@ def open_predictor(source: ModelSource) -> Predictor:
         lambda texts: api.request_json(
             "POST", "/v1/predict", _create_request_body(texts) | {"channel": source.channel}
         )["predictions"],
+        # A server of an earlier release does not send them.
+        schema.get("urgent_indices", find_urgent_indices(schema["labels"])),
     )

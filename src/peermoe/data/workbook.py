@@ -4,7 +4,7 @@ import csv
 import io
 import warnings
 import zipfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -23,20 +23,29 @@ _UNCALCULATED = "\uffff"
 def _iterate_sheets(path: Path, *, data_only: bool) -> Iterator[Any]:
     import openpyxl  # Imported on demand: it adds 10 MB to a process, and few clinics need it.
 
-    with closing(openpyxl.load_workbook(path, read_only=True, data_only=data_only)) as workbook:
+    with closing(
+        openpyxl.load_workbook(path, read_only=True, data_only=data_only, rich_text=True)
+    ) as workbook:
         for sheet in workbook.worksheets:
             # Some writers store wrong dimensions, to which the reader would truncate or pad every row.
             sheet.reset_dimensions()
             yield sheet
 
 
-def _format_cell(cell: Any) -> str:
+def _format_cell(cell: Any, inline_runs: Mapping[tuple[int, int], Any]) -> str:
     """Return what a spreadsheet saves as CSV, except that dates are in ISO 8601, which is unambiguous."""
-    value = cell.value
+    value = (
+        inline_runs.get((cell.row, cell.column), cell.value) if isinstance(cell.value, str) else cell.value
+    )
     if isinstance(value, bool):
         return str(value).upper()
     if isinstance(value, int | float):
         return format_number(value, cell.number_format)
+    if isinstance(value, list):
+        # Runs with fonts of their own. A struck-out `no` would otherwise negate a finding.
+        value = "".join(str(run) for run in value if not getattr(run, "font", cell.font).strike)
+    elif isinstance(value, str) and cell.font.strike:
+        value = None
     text = "" if value is None else str(value)
     if "_x" in text:
         from openpyxl.utils.escape import unescape
@@ -47,13 +56,26 @@ def _format_cell(cell: Any) -> str:
     return "\u2028".join(text.splitlines())
 
 
+def _read_inline_runs(sheet: Any) -> dict[tuple[int, int], Any]:
+    """A read-only sheet keeps the fonts of shared strings only. Its parser can keep those of inline ones."""
+    from openpyxl.worksheet._reader import WorkSheetParser
+
+    with sheet._get_source() as source:
+        if b"strike" not in source.read():
+            return {}
+    with sheet._get_source() as source:
+        rows = WorkSheetParser(source, sheet._shared_strings, data_only=True, rich_text=True).parse()
+        cells = (cell for _, row in rows for cell in row if isinstance(cell["value"], list))
+        return {(cell["row"], cell["column"]): cell["value"] for cell in cells}
+
+
 def _convert_sheet(path: Path, sheet: Any) -> str:
     # Found on demand, because that takes another pass over the file.
     formulas: set[str] | None = None
     content = io.StringIO(newline="")
-    writer = csv.writer(content)
+    writer, inline_runs = csv.writer(content), _read_inline_runs(sheet)
     for row in sheet.rows:
-        texts = list(map(_format_cell, row))
+        texts = [_format_cell(cell, inline_runs) for cell in row]
         for index, cell in enumerate(row):
             # A stored cell without a value or a type is either only styled or an uncalculated formula.
             if cell.value is None and cell.data_type == "n" and hasattr(cell, "coordinate"):

@@ -269,7 +269,11 @@ class PredictionApi:
     )
     async def _get_schema(self, request: web.Request) -> web.Response:
         spec = self._get_spec(decode_query(request, _SchemaQuery).channel)
-        schema = {"labels": spec.labels, "columns": spec.columns or ()}
+        schema = {
+            "labels": spec.labels,
+            "urgent_indices": spec.list_urgent_indices(),
+            "columns": spec.columns or (),
+        }
         fields = msgspec.structs.asdict(self._get_note_format(spec))
         # The URL may have a password.
         del fields["sql_url"], fields["sql_query"]

@@ -17,11 +17,12 @@ def parse_tokens(text: str) -> frozenset[bytes]:
     return frozenset(text.encode().split())
 
 
-LIST_CUES: Final = parse_tokens("denies denied deny denying")
+LIST_CUES: Final = parse_tokens("denies denied deny denying negatives")
 PREFIX_CUES: Final = LIST_CUES | parse_tokens("no not without neg negative nil -ve")
 _RESULT_CUES: Final = parse_tokens("neg negative -ve")
 _POSTFIX_CUES: Final = _RESULT_CUES | parse_tokens("absent denied")
-ANSWER_CUES: Final = _POSTFIX_CUES | parse_tokens("no n none nil denies")
+ANSWER_CUES: Final = _POSTFIX_CUES | parse_tokens("no n none nil denies false")
+_PRESENCE_WORDS: Final = parse_tokens("noted observed present reported seen")
 _NEGATIVE_SIGNS: Final = parse_tokens("- (-) [-] []") | {b"- ", b"[ ]"}
 POSITIVE_SIGNS: Final = parse_tokens("+ (+) [+] [x]")
 SIGNS: Final = _NEGATIVE_SIGNS | POSITIVE_SIGNS
@@ -145,6 +146,11 @@ class NegationScopes:
             self._apply_sign(index)
         elif cue == b"w" and tokens[index + 1] == b"o":
             self._apply_prefix(index + 1)
+        elif self._is_denied_presence(index):
+            self._set_polarity(index, index + 2, NEGATED)
+            self._apply_postfix(index, _MAX_POSTFIX_ITEM_LENGTH)
+        elif cue == b"absent" and tokens[index + 1] == b":" and tokens[index - 1] in SENTENCE_ENDS:
+            self._apply_prefix(index)
         elif self._is_postfix(index):
             self._polarities[index] = cue in PREFIX_CUES
             # The cue may belong to either side in "syncope - denied - fever", unless a question follows.
@@ -161,6 +167,12 @@ class NegationScopes:
                 self._set_polarity(index + 1, stop, AMBIGUOUS)
             else:
                 self._apply_prefix(index)
+
+    def _is_denied_presence(self, index: int) -> bool:
+        """Whether the cue starts a form's answer such as "confusion: not present"."""
+        previous, cue, word, following = self._tokens[index - 1 : index + 3]
+        is_answer = previous in ANSWER_MARKS and cue in (b"not", b"none") and not is_word(following)
+        return is_answer and word in _PRESENCE_WORDS
 
     def _may_be_answer(self, index: int) -> bool:
         """Whether the cue may end the previous item: "covid neg chest pain", "PMH: nil chest pain"."""

@@ -34,7 +34,8 @@ _SIGN_PATTERN: Final = (
 )
 SIGN_INITIALS: Final = b":=+- ()[]{}<>*~#&/"
 _SYMBOL_PATTERN: Final = re.compile(
-    r"([\u2611\u2612\u2713\u2714\u2295])|[\u2610\u2717\u2718\u2205\u2296]|\b\u00f8\b"
+    r"([\u2611\u2612\u2705\u2713\u2714\u2295\u2795])"
+    r"|[\u2610\u2717\u2718\u2205\u2296\u2298\u2715\u2716\u274c\u274e\u2796\U0001f6ab]|\b\u00f8\b"
 )
 # Arrows, shapes and emoji would be part of the word that they touch. Those in the group are words themselves.
 _PICTOGRAM_PATTERN: Final = re.compile(
@@ -67,6 +68,10 @@ class Reading(NamedTuple):
     polarities: bytearray
     # The note with each run of `words` as a sentence, for a model that reads more than terms.
     text: str
+
+
+def is_finding(token: bytes) -> bool:
+    return token in _EMERGENCY_WORDS or is_symptom(token)
 
 
 def _encode_text(text: str) -> bytes:
@@ -135,9 +140,7 @@ class ParsedText:
             # Features must not depend on the weights, so no phrase counts as trained.
             scopes, polarities = self._create_scopes(frozenset(), lambda *_: False), polarities.copy()
             for index in scopes.find_uncertain_indices(self.cue_indices, includes_negated=False):
-                if polarities[index] == AFFIRMED and (
-                    tokens[index] in _EMERGENCY_WORDS or is_symptom(tokens[index])
-                ):
+                if polarities[index] == AFFIRMED and is_finding(tokens[index]):
                     polarities[index] = AMBIGUOUS
         return polarities
 

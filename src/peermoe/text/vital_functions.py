@@ -8,30 +8,49 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import Final
 
-from peermoe.text.negation import ANSWER_MARKS, NEGATED, SIGNS, is_word, parse_tokens
+from peermoe.text.negation import ANSWER_MARKS, NEGATED, PREFIX_CUES, SIGNS, is_word, parse_tokens
 from peermoe.text.phrases import ADJUNCT_WORDS, BODY_PARTS
 from peermoe.text.word_cache import WordCache
 
 # The absence of one of these is the emergency.
 _FUNCTIONS: Final = parse_tokens(
-    """air airway airways alert arousable arouse aroused avpu awake awaken awakened awakens beat beating bp
-    breath breathe breathed breathes breathing breaths circulation conscious consciousness exhale heart
-    heartbeat inhale life mentation perfused perfusing perfusion pulse pulses react reacting reacts resp
-    respiration respirations respiratory respond responding responds response responsive responsiveness resps
-    rousable rouse roused sats saturation spo ventilating vitals wake wakes waking woken"""
+    """airway airways alert arousable arouse aroused avpu awake awaken awakened awakens beat beating bp breath
+    breathe breathed breathes breathing breaths circulation conscious consciousness exhale heart heartbeat
+    inhale mentation perfused perfusing perfusion pulse pulses react reacting reacts resp respiration
+    respirations respiratory respond responding responds response responsive responsiveness resps rousable
+    rouse roused sats saturation spo ventilating vitals wake wakes waking woken"""
 )
 # Only something that is said about one of these can be.
-_SITES: Final = parse_tokens("bleeding lips throat tongue trachea windpipe")
+_SITES: Final = parse_tokens("bleeding blood lips throat tongue trachea windpipe")
 # The presence of one of these can be.
 _STATES: Final = parse_tokens(
-    """apneas arrested ashen asphyxiated asphyxiating blacked blue bluish breathless choke choked chokes
-    closing collapse collapsed collapsing cyanosed dead drowned drowsy dusky dying exsanguinating flaccid
-    flatline flatlined floppy foaming frothing gasp gasped gasps gray grey grunting gurgling gushing
-    haemorrhaging hanged hanging lifeless limp mottled motionless nonresponsive purple resuscitated
-    resuscitation semiconscious shocked smothered somnolent spurting stupor stuporous suffocated suffocating
-    thready unconsciousness unresponsiveness"""
+    """apneas arrested ashen asphyxiated asphyxiating blacked bluish breathless choke choked chokes collapse
+    collapsed collapsing cyanosed drowned drowsy dusky dying exsanguinating flaccid flatline flatlined floppy
+    foaming frothing gasp gasped gasps grunting gurgling gushing haemorrhaging hanged lifeless loc motionless
+    mottled nonresponsive resuscitated resuscitation semiconscious shocked smothered somnolent spurting stupor
+    stuporous suffocated suffocating thready unconsciousness unresponsiveness"""
 )
-SUBJECT_WORDS: Final = _FUNCTIONS | _SITES | _STATES
+# So can these, which are everyday words too: `blue bead`, `closing the door`.
+_EVERYDAY_STATES: Final = parse_tokens("blue closing dead gray grey hanging limp purple")
+# Only the absence of one of these matters.
+_ABILITIES: Final = parse_tokens("air life move moves moving speak speaking swallow swallowing talk talking")
+_ABILITY_OBJECTS: Final = BODY_PARTS | parse_tokens(
+    "bowels english fingers it left pills right thumb toe toes"
+)
+_ABILITY_PAIRS: Final = frozenset(
+    b"blood pressure,cardiac output,chest rise,open eyes,opening eyes,making sense".split(b",")
+)
+_STATE_PAIRS: Final = frozenset(
+    b"air hunger,for air,passed out,passing out,knocked out,out cold,eyes rolled,eyes rolling".split(b",")
+)
+_BLOOD_COMPOUNDS: Final = parse_tokens(
+    "count draw glucose pressure results sugar sugars test tests thinner thinners work"
+)
+_PARTICLES: Final = parse_tokens(
+    "around color colour fast himself herself off over quickly rapidly shut tinge"
+)
+_PAIR_ENDINGS: Final = frozenset(pair.split()[1] for pair in _ABILITY_PAIRS | _STATE_PAIRS)
+SUBJECT_WORDS: Final = _FUNCTIONS | _SITES | _STATES | _EVERYDAY_STATES | _ABILITIES | _PAIR_ENDINGS
 # A subject with a negating prefix or suffix.
 _DERIVED_PATTERN: Final = re.compile(
     rb"(?:un|non|hypo|semi|ir)-?(?:breath|conscious|respon[ds]|a?rous|a?wak|perfus|reactiv)[a-z]*"
@@ -39,22 +58,23 @@ _DERIVED_PATTERN: Final = re.compile(
 )
 # A denial of one of these denies no function: `no difficulty breathing`.
 _PROBLEMS: Final = parse_tokens(
-    """abnormal accessory altered attack change changes complaint complaints compromise concern concerns
-    condition conditions decreased difficult difficulties difficulty disease distress failure history hx
-    illness increased infection involvement irregular issue issues labored laboured lose losing loss lost
-    murmur noisy obstruction pain painful palpitations problem problems racing rapid short shortness surgery
-    swelling symptoms threatening trouble work"""
+    """abnormal accessory altered attack better change changes complaint complaints compromise concern
+    concerns condition conditions decreased difficult difficulties difficulty disease distress failure history
+    hx illness improving increased infection involvement irregular issue issues labored laboured lose losing
+    loss lost murmur noisy obstruction pain painful palpitations problem problems racing rapid resolving short
+    shortness surgery swelling symptoms threatening trouble work worse"""
 )
 _HARMLESS_WORDS: Final = BODY_PARTS | parse_tokens(
     """acute adequate all appropriate appropriately assessed bad bilateral bilaterally bit bitten bounding
-    brisk burn chapped checked clear comfortable comfortably commands controlled cough coughing cracked
-    culture cut deep discomfort distal distally dry easily easy equal even fine full fully good gum gums hurt
-    hurts independently infection intact interactive irritation itchy laceration maintained maintaining
-    midline mild minimal minor moist murmur nonlabored normal normally ok okay open orientated oriented own
-    pain painful palpable patent pedal peripheral pink playful present protected radial rectal rate red
-    regular room scant scratchy slight smoker sore sounds speaking spontaneous spontaneously stable steady
-    strep strong swab symptoms taken talking tickle tract ulcer unlabored unlaboured unremarkable upper
-    vaginal warm well wnl x y yes"""
+    brisk burn chapped check checked clear comfortable comfortably commands controlled cough coughing count
+    cracked culture cut deep discomfort disease distal distally draw dry easily easy equal even fine full
+    fully glucose good gum gums high history hurt hurts hx independently infection intact interactive
+    irritation itchy laceration limits maintained maintaining medication medications meds midline mild minimal
+    minor moist murmur nonlabored normal normally ok okay open orientated oriented own pain painful palpable
+    patent pedal peripheral pink playful present protected radial rate rectal red regular results room scant
+    scratchy slight smoker sore sounds speaking spontaneous spontaneously stable steady strep strong sugar
+    sugars swab symptoms taken talking test tests thinner thinners tickle tinged tract ulcer unlabored
+    unlaboured unremarkable upper vaginal warm well within wnl work x y yes"""
 )
 # These reverse or weaken a statement, also from a few words away: `can not feel a pulse`.
 _LOSS_PATTERN: Final = re.compile(
@@ -65,15 +85,16 @@ _LOSS_PATTERN: Final = re.compile(
 )
 # The statement continues beyond these.
 _LINKING_WORDS: Final = parse_tokens(
-    """a also an any appear appears are be became becoming been being feel feeling feels felt get gets getting
-    go goes going got has have her his is it it's its like look looked looking looks my now of quite really
-    remains seem seemed seems so starting still the their to too turn turned turning turns up very was went
-    were your"""
+    """a also an any appear appears are be became becoming been being feel feeling feels felt for get gets
+    getting go goes going got has have her his in is it it's its like look looked looking looks my now of
+    quite really remains seem seemed seems so starting still the their to too turn turned turning turns up
+    very was went were your"""
 )
 # It ends at these.
 _BOUNDARY_WORDS: Final = ADJUNCT_WORDS - _LINKING_WORDS | parse_tokens(
-    """and arrives because but c complaining complains denied denies endorses f female from he m male o or p
-    patient plus presenting presents pt reports says she states then they when while who w yo"""
+    """and arrives because that there upon which notable positive significant brought but c complaining
+    complains denied denies endorses f female from he here m male o or p patient plus presenting presents pt
+    reports says she states then they w when while who yo"""
 )
 _MAX_DISTANCE: Final = 5
 _IS_SUBJECT: Final = WordCache[bytes, bool](
@@ -99,7 +120,8 @@ def _list_attributes(tokens: Sequence[bytes], index: int, step: int) -> list[int
     """Return the indices up to the first word on one side that says something about the subject."""
     indices = list(_walk_clause(tokens, index, step))[:_MAX_DISTANCE]
     for count, position in enumerate(indices, 1):
-        if tokens[position] in _BOUNDARY_WORDS:
+        # `stuck in throat` describes the subject, and `bleeding for an hour` does not.
+        if tokens[position] in _BOUNDARY_WORDS or (step > 0 and tokens[position] in (b"for", b"in")):
             break
         if tokens[position] not in _LINKING_WORDS:
             return indices[:count]
@@ -111,44 +133,79 @@ def _find_loss(tokens: Sequence[bytes], index: int, step: int) -> list[int]:
     indices = list(_walk_clause(tokens, index, step))[:_MAX_DISTANCE]
     for count, position in enumerate(indices, 1):
         token, following = tokens[position : position + 2]
-        # A later `no` or `not` has an object of its own, and an earlier one may have had it.
+        # A later `no` has an object of its own, and an earlier one may have had it.
         has_object = step > 0 and is_word(following) and token in (b"no", b"nil", b"without", b"neg")
         if has_object or (step < 0 and token in (b"and", b"but", b"with", b"pt", b"patient")):
             break
         if _is_loss_word(token) and not (step > 0 and token == b"not" and count > 2):
-            return indices[:count]
+            # `not in distress` and `no trouble with breathing` deny the problem.
+            objects = list(_walk_clause(tokens, position, 1))[:3] if step > 0 else indices[: count - 1]
+            return indices[:count] if _PROBLEMS.isdisjoint(tokens[i] for i in objects) else []
     return []
+
+
+def _has_denied_problem(tokens: Sequence[bytes], polarities: bytearray, index: int) -> bool:
+    """Whether the negation of the subject at `index` covers a problem too: `denies shortness of breath`."""
+    for step in (-1, 1):
+        for position in list(_walk_clause(tokens, index, step))[:3]:
+            if tokens[position] in _PROBLEMS and polarities[position] == NEGATED:
+                return True
+            if tokens[position] in PREFIX_CUES:
+                break
+    return False
+
+
+def _is_doubtful_attribute(token: bytes, polarity: int) -> bool:
+    is_denied_problem = token in _PROBLEMS and polarity == NEGATED
+    return not (token in _HARMLESS_WORDS or token in _FUNCTIONS or is_denied_problem or _is_loss_word(token))
+
+
+def _has_other_meaning(token: bytes, following: bytes) -> bool:
+    if token in _EVERYDAY_STATES and is_word(following):
+        is_predicate = (
+            following in _LINKING_WORDS - {b"a", b"the"}
+            or following in _BOUNDARY_WORDS
+            or following in _PARTICLES
+        )
+        return not (is_predicate or following in BODY_PARTS or following in SUBJECT_WORDS)
+    return token == b"blood" and following in _BLOOD_COMPOUNDS
 
 
 def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: int) -> list[int]:
     """Return the indices of the statement about the subject at `index`, or none if it is harmless."""
     token, is_negated = tokens[index], polarities[index] == NEGATED
-    if (is_negated and token not in _FUNCTIONS) or tokens[index + 1][:1].isdigit():
+    pair = b" ".join(tokens[index - 1 : index + 1])
+    if pair in _STATE_PAIRS:
+        return [] if is_negated else [index - 1, index]
+    is_ability = token in _ABILITIES or pair in _ABILITY_PAIRS
+    if (token in _PAIR_ENDINGS and not is_ability) or _has_other_meaning(token, tokens[index + 1]):
         return []
-    sides = [_list_attributes(tokens, index, step) for step in (-1, 1)]
-    nearby = [position for step in (-1, 1) for position in list(_walk_clause(tokens, index, step))[:3]]
-    if is_negated and any(tokens[i] in _PROBLEMS and polarities[i] == NEGATED for i in nearby):
+    if tokens[index + 1][:1].isdigit() or (is_negated and not (is_ability or token in _FUNCTIONS)):
         return []
-    losses = [_find_loss(tokens, index, step) for step in (-1, 1)]
-    # `no` of `no distress breathing easily` and `not labored` deny the problem.
-    losses = [
-        side
-        for side in losses
-        if side and _PROBLEMS.isdisjoint([tokens[side[-1] + 1], *(tokens[i] for i in side[:-1])])
-    ]
-    doubtful = [
-        side
-        for side in sides
-        if side
-        and not (
-            tokens[side[-1]] in _HARMLESS_WORDS
-            or tokens[side[-1]] in _FUNCTIONS
-            or _is_loss_word(tokens[side[-1]])
-        )
-        and not (tokens[side[-1]] in _PROBLEMS and polarities[side[-1]] == NEGATED)
-    ]
-    is_harmless = (token in _FUNCTIONS or token in _SITES) and not (is_negated or losses or doubtful)
-    return [] if is_harmless else sorted({index}.union(*losses, *doubtful))
+    if is_negated and _has_denied_problem(tokens, polarities, index):
+        return []
+    parts = [side for step in (-1, 1) if (side := _find_loss(tokens, index, step))]
+    if is_ability:
+        # Only a limb is affected in `unable to move left arm`.
+        has_object = not _ABILITY_OBJECTS.isdisjoint(tokens[i] for i in _walk_clause(tokens, index, 1))
+        is_harmless = has_object or not (parts or is_negated)
+    elif token in _STATES or token not in SUBJECT_WORDS:
+        return [index]
+    else:
+        sides = [_list_attributes(tokens, index, step) for step in (-1, 1)]
+        # `shortness of breath` is complete, whatever follows it.
+        sides = [side for side in sides if side and tokens[side[-1]] in _PROBLEMS][:1] or sides
+        parts += [
+            side for side in sides if side and _is_doubtful_attribute(tokens[side[-1]], polarities[side[-1]])
+        ]
+        is_harmless = (token in _FUNCTIONS or token in _SITES) and not (is_negated or parts)
+    return [] if is_harmless else sorted({index}.union(*parts))
+
+
+def is_denied_function(tokens: Sequence[bytes], polarities: bytearray, indices: Sequence[int]) -> bool:
+    """Whether a statement is like `no airway`, whose terms `no airway compromise` trains too."""
+    last = indices[-1]
+    return tokens[last] in _FUNCTIONS and polarities[last] == NEGATED and not is_word(tokens[last + 1])
 
 
 def find_doubtful_statements(tokens: Sequence[bytes], polarities: bytearray) -> Iterator[list[int]]:

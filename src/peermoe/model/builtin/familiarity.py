@@ -51,6 +51,9 @@ _TERMS_PER_SHORT_NOTE_WORD: Final = 9
 _UNTRAINED_SHARE_PER_RARE_TERM: Final = 0.1
 # In fewer notes, an emergency term has too little weight to outweigh a mild complaint beside it.
 _MIN_EMERGENCY_NOTE_COUNT: Final = 4
+# Training has not shown that an emergency outweighs the rest of a note with so many times the mean of terms.
+_MAX_LENGTH_RATIO: Final = 3
+_MIN_LONG_NOTE_TERM_COUNT: Final = 60
 # A word that is always ambiguous is as frequent as that form, to within this fraction. A collision seldom is.
 _MAX_FORM_DEVIATION: Final = 0.2
 # Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
@@ -122,6 +125,7 @@ class FamiliarityTest:
         single_frequency = 1.5 / note_count
         frequencies = self._tables[0][1:]
         term_count = max(float(frequencies.sum()), 1e-9)
+        self._max_term_count = max(_MAX_LENGTH_RATIO * term_count, _MIN_LONG_NOTE_TERM_COUNT)
         rare_count = float(frequencies[frequencies <= self._min_frequency + single_frequency].sum())
         unknown_rate = float(np.clip(rare_count / term_count, *_UNKNOWN_RATE_RANGE))
         self._known_score = math.log((1 - unknown_rate) / _FOREIGN_KNOWN_RATE)
@@ -131,7 +135,7 @@ class FamiliarityTest:
             shared, options, estimate, self._zero_frequency, self._min_frequency
         )
         # Without the filter, only the collision bound shows that a term is trained.
-        has_filter = not self.trained_terms.filter.is_empty
+        self._has_filter = has_filter = not self.trained_terms.filter.is_empty
         self._min_statement_frequency = (
             min_frequency if has_filter else max(self._min_word_frequency, min_frequency)
         )
@@ -139,6 +143,8 @@ class FamiliarityTest:
         # Terms of one note are not sent without `reveal_single_note_terms`, so those of two count too.
         new_term_count = float(frequencies[frequencies <= 2 * single_frequency].sum())
         self._are_new_words_rare = new_term_count * _UNTRAINED_SHARE_PER_RARE_TERM < _FALSE_ALARM_RATE
+        # A saturated table has no rare bucket, however many words are new.
+        self._are_new_words_rare &= not self.trained_terms.filter.is_dense
         self._has_short_notes = unknown_rate ** (term_count / _TERMS_PER_SHORT_NOTE_WORD) >= _FALSE_ALARM_RATE
 
     def _compute_collision_bounds(self, bucket_counts: NDArray[np.intp]) -> list[float]:
@@ -164,6 +170,8 @@ class FamiliarityTest:
             is_untrained = word_estimates <= max(
                 self._zero_frequency, self._min_word_frequency * self._is_acuity
             )
+            if self._has_filter:
+                is_untrained = ~self.trained_terms.confirm_terms(features.word_terms[:, 0])
             for row, words in _list_terms(features, is_untrained, WordKind.RARE).items():
                 if has_unread_clause(join_words(notes[row]).lower(), set(words)):
                     findings += [(row, word) for word in words]
@@ -187,12 +195,13 @@ class FamiliarityTest:
         tolerances = np.minimum(_MAX_FORM_DEVIATION * ambiguous, self._min_term_frequency)
         is_denied = np.abs(frequencies - ambiguous) <= tolerances
         is_denied &= ambiguous > max(self._max_collision_frequency, self._min_emergency_frequency)
+        is_denied |= self.trained_terms.find_unreported_findings(features)
         words = features.list_words(is_denied & (features.polarities == AFFIRMED))
         return [(row, word) for row, word in words if word not in FUNCTION_WORDS and WORD_PATTERN.match(word)]
 
     def find_rare_emergencies(self, features: ParsedFeatures) -> list[tuple[int, str]]:
         """Return the row and the term of each occurrence."""
-        occurrences = []
+        occurrences, is_long = [], (features.terms.lengths > self._max_term_count) & self._is_acuity
         for row, term, is_ambiguous in find_emergency_terms(features):
             if term not in self._term_frequencies:
                 # Neither a collision nor another word with the same stem makes an emergency term known.
@@ -206,13 +215,13 @@ class FamiliarityTest:
                     total - ambiguous * (ambiguous > self._max_collision_frequency),
                     total,
                 )
-            if self._term_frequencies[term][is_ambiguous] <= self._min_term_frequency:
+            if self._term_frequencies[term][is_ambiguous] <= self._min_term_frequency or is_long[row]:
                 occurrences.append((row, term))
         return occurrences
 
     def is_rare_measurement(self, terms: Sequence[int], is_marked: bool = True) -> bool:
         hashes = np.array(terms, np.uint32)
-        if is_marked and not self.trained_terms.confirm_terms(hashes).all():
+        if is_marked and not self.trained_terms.confirm_decisive_terms(hashes):
             return True
         return not terms or bool(self._estimate_frequencies(hashes).min() <= self._min_emergency_frequency)
 

@@ -15,7 +15,7 @@ from peermoe.columns.categories import split_prose
 from peermoe.model.builtin.spec import Options
 from peermoe.progress import ProgressCallback
 from peermoe.text.negation import AFFIRMED, AMBIGUOUS, NEGATED
-from peermoe.text.parsed_text import SIGN_INITIALS, START, ParsedText, Reading
+from peermoe.text.parsed_text import SIGN_INITIALS, START, ParsedText, Reading, is_finding
 from peermoe.text.uncertain_scopes import PhraseTest
 from peermoe.text.word_cache import WordCache
 
@@ -30,6 +30,7 @@ _BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
 _MULTIPLIER: Final = np.uint32(0x9E3779B1)
 _AMBIGUITY_SALT: Final = np.uint32(4)
+_REPORT_SALT: Final = np.uint32(5)
 
 _WORD, _NUMBER, _PUNCTUATION, _START, _SIGN = range(5)
 _KINDS: Final = {
@@ -39,7 +40,9 @@ _KINDS: Final = {
     START[0]: _START,
 }
 # What `_encode_token` returns. Only a number has a value.
-_TOKEN_RECORD: Final = np.dtype([("hash", "u4"), ("stem", "u4"), ("kind", "u8"), ("value", "f8")])
+_TOKEN_RECORD: Final = np.dtype(
+    [("hash", "u4"), ("stem", "u4"), ("kind", "u4"), ("is_finding", "u4"), ("value", "f8")]
+)
 
 
 @dataclass(frozen=True)
@@ -71,6 +74,15 @@ class HashRows:
         offsets = self.offsets[start : stop + 1]
         return HashRows(self.hashes[offsets[0] : offsets[-1]], offsets - offsets[0])
 
+    def count_earlier_occurrences(self) -> Indices:
+        """Return how often each hash occurs before itself in its row."""
+        keys = np.repeat(np.arange(self.row_count, dtype=np.uint64) << 32, self.lengths) | self.hashes
+        order, positions = np.argsort(keys, kind="stable"), np.arange(len(keys))
+        starts = np.maximum.accumulate(positions * (np.diff(keys[order], prepend=keys[:1]) != 0))
+        counts = np.empty(len(keys), np.intp)
+        counts[order] = positions - starts
+        return counts
+
     def get_buckets(self, bucket_count: int, shift: int = 0) -> Indices:
         return compute_buckets(self.hashes, bucket_count, shift)
 
@@ -84,6 +96,8 @@ class Features:
     is_phrase_start: NDArray[np.bool_]
     # The terms of each word and of its stem, of shape (words, 2).
     word_terms: Hashes
+    # A further key of each finding that is plainly reported, not in an uncertain denial. Otherwise zero.
+    report_keys: Hashes
 
     def get_gate_words(self) -> HashRows:
         return self.words
@@ -92,7 +106,13 @@ class Features:
         positions, offsets = self.words.locate_rows(rows)
         words = HashRows(self.words.hashes[positions], offsets)
         word_terms = self.word_terms.take(positions, axis=0)
-        return Features(self.terms.select_rows(rows), words, self.is_phrase_start[positions], word_terms)
+        return Features(
+            self.terms.select_rows(rows),
+            words,
+            self.is_phrase_start[positions],
+            word_terms,
+            self.report_keys[positions],
+        )
 
 
 @dataclass(frozen=True)
@@ -166,7 +186,11 @@ class FeatureCache:
             character_count += len(text) + 1
             if character_count >= _CHUNK_CHARACTER_COUNT or stop == len(new_texts):
                 chunk = extract_features(new_texts[start:stop], self._options)
-                chunks.append(Features(chunk.terms, chunk.words, chunk.is_phrase_start, chunk.word_terms))
+                chunks.append(
+                    Features(
+                        chunk.terms, chunk.words, chunk.is_phrase_start, chunk.word_terms, chunk.report_keys
+                    )
+                )
                 start, character_count = stop, 0
                 on_progress("extracting features", stop, len(new_texts))
         features = _concatenate_features(chunks)
@@ -189,6 +213,7 @@ def _concatenate_features(chunks: Sequence[Features]) -> Features:
         words,
         np.concatenate([chunk.is_phrase_start for chunk in chunks]),
         np.concatenate([chunk.word_terms for chunk in chunks]),
+        np.concatenate([chunk.report_keys for chunk in chunks]),
     )
 
 
@@ -202,7 +227,9 @@ def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
 def _encode_token(token: bytes) -> bytes:
     kind = _KINDS.get(token[0], _WORD)
     value = float(token) if kind == _NUMBER else 0.0
-    return struct.pack("=IIQd", zlib.crc32(token), zlib.crc32(token[:_STEM_LENGTH]), kind, value)
+    return struct.pack(
+        "=IIIId", zlib.crc32(token), zlib.crc32(token[:_STEM_LENGTH]), kind, is_finding(token), value
+    )
 
 
 _TOKEN_RECORDS: Final = WordCache(_encode_token)
@@ -297,6 +324,9 @@ def _compute_features(
 
     is_term = terms != 0
     is_term[:, 0] |= is_start
+    if options.revision > 1:
+        # Repeated remarks would otherwise outweigh any finding.
+        is_term[is_term] = _split_rows(terms[is_term]).count_earlier_occurrences() == 0
     gate_rows = np.flatnonzero(is_word | is_start)
     gate_words = (combine_hashes(hashes[gate_rows], np.uint32(AFFIRMED)) | np.uint32(1)) * is_word[gate_rows]
     is_phrase_start = np.diff(np.cumsum(kinds >= _PUNCTUATION)[gate_rows], prepend=0) > 0
@@ -306,6 +336,7 @@ def _compute_features(
         _split_rows(gate_words),
         is_phrase_start,
         word_terms,
+        (combine_hashes(hashes, _REPORT_SALT) * records["is_finding"] * (polarities == AFFIRMED))[gate_rows],
         texts,
         tokens,
         token_indices[gate_rows],

@@ -20,6 +20,13 @@ _GENERATION_COUNT, PART_COUNT, _ELEMENT_COUNT = KNOWN_WORDS_SHAPE
 # A float32 holds 24 bits exactly.
 _BIT_VALUES: Final = 1 << np.arange(24, dtype=np.uint32)
 PART_LENGTH: Final = len(_BIT_VALUES) * _ELEMENT_COUNT
+_MAX_SPARSE_SHARE: Final = 0.5
+# A dense filter confirms many an unseen key, so a term on which a mild label depends has several.
+_DECISIVE_SALTS: Final = np.arange(PART_COUNT, PART_COUNT + 3, dtype=np.uint32)
+
+
+def list_decisive_keys(terms: Hashes) -> Hashes:
+    return combine_hashes(terms[:, None], _DECISIVE_SALTS).ravel()
 
 
 def _compute_buckets(terms: Hashes, part: int) -> Hashes:
@@ -63,6 +70,11 @@ class KnownTerms:
     @property
     def is_empty(self) -> bool:
         return not self._parts
+
+    @property
+    def is_dense(self) -> bool:
+        """Whether the notes have thousands of distinct words, as free prose does."""
+        return any(bits.mean() > _MAX_SPARSE_SHARE for _, bits in self._parts)
 
     def confirm_terms(self, terms: Hashes, part_count: int = PART_COUNT) -> NDArray[np.bool_]:
         """Return whether each of `terms` is in the newest `part_count` parts."""

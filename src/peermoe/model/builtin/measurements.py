@@ -212,7 +212,7 @@ class Measurements:
             compute_offsets(terms.lengths + counts),
         ), self._group_by_note(reasons)
 
-    def list_paths(self, shared: Tensors, local_columns: Mapping[str, LocalColumn]) -> VitalSignPaths:
+    def list_paths(self, shared: Tensors, local_columns: Mapping[str, LocalColumn]) -> VitalSignPaths | None:
         """Return the vital signs' terms that `add_terms` adds."""
         scales, cell_paths, critical_indices = (
             self._get_scales(shared),

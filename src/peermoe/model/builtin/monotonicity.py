@@ -1,17 +1,22 @@
-"""Makes the answer monotonic in each vital sign. See journal/note-reading.md.
+"""Makes the label monotonic in each vital sign. See journal/note-reading.md.
 
-A value's terms form a path from the normal range outwards. For each pair of adjacent labels, the odds of the
-more urgent one become the highest that any prefix of the path gives. A further term then never makes a milder
-label the most probable one, whatever its weights are.
+A value's terms form a path from the normal range outwards, so each prefix stands for a milder value. A note
+gets the most urgent answer of all combinations of its prefixes. A worse value only adds combinations.
 """
 
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
 from peermoe.model.protocol import Vector
+
+# Beyond this, which takes five severely abnormal vital signs, the longest paths lose every other prefix.
+_MAX_COMBINATION_COUNT: Final = 8192
+_MIN_PROBABILITY: Final = 1e-30
 
 
 class VitalSignPaths(NamedTuple):
@@ -20,33 +25,70 @@ class VitalSignPaths(NamedTuple):
     # The note of each path.
     rows: Indices
 
+    def split_terms(self) -> tuple[HashRows, Indices]:
+        """Return one row for each term, and its note."""
+        hashes = self.terms.hashes
+        return HashRows(hashes, np.arange(len(hashes) + 1)), self.rows.repeat(self.terms.lengths)
 
-def create_paths(paths: Sequence[tuple[int, Sequence[int]]]) -> VitalSignPaths:
+
+class Component(NamedTuple):
+    """One model of a mixture, whose logits are linear in the terms of the paths."""
+
+    # (notes, labels)
+    probabilities: Vector
+    # What each term of the paths adds to the logits, of shape (labels, terms). None without paths.
+    term_logits: Vector | None
+    share: float = 1.0
+
+
+def create_paths(paths: Sequence[tuple[int, Sequence[int]]]) -> VitalSignPaths | None:
     """`paths` has the note and the terms of each path."""
     hashes = np.array([term for _, terms in paths for term in terms], np.uint32)
     offsets = compute_offsets(np.array([len(terms) for _, terms in paths], np.intp))
-    return VitalSignPaths(HashRows(hashes, offsets), np.array([row for row, _ in paths], np.intp))
+    rows = np.array([row for row, _ in paths], np.intp)
+    return VitalSignPaths(HashRows(hashes, offsets), rows) if paths else None
 
 
-def compute_correction(
-    paths: VitalSignPaths,
-    shape: tuple[int, int],
-    acuity_count: int,
-    compute_term_logits: Callable[[HashRows, Indices], Vector],
-) -> Vector:
-    """Return what to add to logits of `shape` (labels, notes), whose first `acuity_count` are acuities.
+def _combine_prefixes(term_logits: Vector, spans: Sequence[range]) -> Vector:
+    """Return how each combination changes the logits, of shape (models, labels, combinations).
 
-    `compute_term_logits` gets rows of one term, and the note of each.
+    The first combination is the note itself.
     """
-    correction, terms = np.zeros(shape, np.float32), paths.terms
-    if not (acuity_count and terms.row_count):
-        return correction
-    single_terms = HashRows(terms.hashes, np.arange(len(terms.hashes) + 1))
-    weights = compute_term_logits(single_terms, paths.rows.repeat(terms.lengths))[:acuity_count]
-    # A padded matrix keeps a note's rounding independent of its batch.
-    steps = np.zeros((acuity_count - 1, terms.row_count, terms.lengths.max()), np.float32)
-    steps[:, np.arange(steps.shape[2]) < terms.lengths[:, None]] = weights[:-1] - weights[1:]
-    odds = steps.cumsum(axis=2)
-    deficits = odds.max(axis=2, initial=0) - odds[:, :, -1]
-    np.add.at(correction[: acuity_count - 1].T, paths.rows, deficits[::-1].cumsum(axis=0)[::-1].T)
-    return correction
+    zeros = np.zeros((*term_logits.shape[:2], 1), np.float32)
+    changes = [
+        np.concatenate([zeros, -term_logits[:, :, span.start : span.stop][:, :, ::-1].cumsum(axis=2)], axis=2)
+        for span in spans
+    ]
+    while math.prod(counts := [change.shape[2] for change in changes]) > _MAX_COMBINATION_COUNT:
+        index = counts.index(max(counts))
+        changes[index] = changes[index][:, :, ::2]
+    total = zeros
+    for change in changes:
+        total = (total[:, :, :, None] + change[:, :, None, :]).reshape(*zeros.shape[:2], -1)
+    return total
+
+
+def mix_components(
+    components: Sequence[Component], paths: VitalSignPaths | None, acuity_count: int
+) -> Vector:
+    """Return the mixture's probabilities. The first `acuity_count` labels are acuities."""
+    shares = np.array([component.share for component in components], np.float32)[:, None, None]
+    probabilities = np.stack([component.probabilities for component in components])
+    mixed: Vector = (shares * probabilities).sum(axis=0)
+    if paths is None:
+        return mixed
+    term_logits = np.stack([c.term_logits for c in components if c.term_logits is not None])
+    spans, offsets = defaultdict[int, list[range]](list), paths.terms.offsets.tolist()
+    for index, row in enumerate(paths.rows.tolist()):
+        spans[row].append(range(*offsets[index : index + 2]))
+    for row, row_spans in spans.items():
+        if not 0 < (label_index := mixed[row].argmax()) < acuity_count:
+            continue
+        logits = np.log(np.maximum(probabilities[:, row, :, None], _MIN_PROBABILITY))
+        logits = logits + _combine_prefixes(term_logits, row_spans)
+        weights = np.exp(logits - logits.max(axis=1, keepdims=True))
+        candidates = (shares * weights / weights.sum(axis=1, keepdims=True)).sum(axis=0)
+        label_indices = candidates.argmax(axis=0)
+        if label_indices.min() < label_index:
+            mixed[row] = candidates[:, label_indices.argmin()]
+    return mixed

@@ -18,17 +18,19 @@ from peermoe.model.builtin.features import (
     combine_hashes,
     hash_words,
 )
-from peermoe.model.builtin.known_words import KnownTerms
+from peermoe.model.builtin.known_words import KnownTerms, list_decisive_keys
 from peermoe.model.builtin.spec import Options
-from peermoe.model.builtin.two_note_rule import select_terms
+from peermoe.model.builtin.two_note_rule import find_repeated_terms, select_terms
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.text.derivation import is_rare_word
 from peermoe.text.negation import NEGATED
-from peermoe.text.vital_functions import SUBJECT_WORDS, find_doubtful_statements
+from peermoe.text.vital_functions import SUBJECT_WORDS, find_doubtful_statements, is_denied_function
 from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, is_possible_finding
 
 # A new term takes as many updates as the filter has parts. A frequent one needs only these newest parts.
 _RECENT_PART_COUNT: Final = 3
+# Training notes seldom have a word more often. More of it would outweigh the topic's words.
+_MAX_GATE_OCCURRENCE_COUNT: Final = 2
 _SENTENCE_PATTERN: Final = re.compile(r"(?:[^.;|?!]|\.(?=\d))+[.;|?!]*")
 
 
@@ -40,13 +42,22 @@ def _hash_subject_stems(options: Options) -> Hashes:
 def select_marked_terms(
     repeated_terms: Hashes, features: Features, terms: HashRows, options: Options
 ) -> Hashes:
-    """Return those of `repeated_terms` that enter the filter. `terms` adds the cells' to `features`."""
+    """Return the filter's keys for `repeated_terms`. `terms` adds the cells' to `features`."""
     words, stems = features.word_terms.T
     is_subject = np.isin(stems, _hash_subject_stems(options))
     bigrams = combine_hashes(stems[:-1], stems[1:])[is_subject[:-1] | is_subject[1:]]
     positions = np.arange(len(terms.hashes)) - terms.offsets[:-1].repeat(terms.lengths)
     cell_terms = terms.hashes[positions >= features.terms.lengths.repeat(terms.lengths)]
-    return np.intersect1d(repeated_terms, np.concatenate([words, stems, bigrams, cell_terms]))
+    is_reported = find_repeated_terms(HashRows(features.report_keys, features.words.offsets))
+    return np.concatenate(
+        [
+            np.intersect1d(repeated_terms, features.word_terms),
+            list_decisive_keys(
+                np.intersect1d(repeated_terms, np.concatenate([words[is_subject], bigrams, cell_terms]))
+            ),
+            features.report_keys[is_reported | options.reveal_single_note_terms],
+        ]
+    )
 
 
 class TrainedTerms:
@@ -65,7 +76,7 @@ class TrainedTerms:
         self._zero_frequency, self._collision_frequency = zero_frequency, collision_frequency
 
     def confirm_terms(self, terms: Hashes, min_frequency: float = 0) -> NDArray[np.bool_]:
-        """Return whether each term is trained. It must be of a kind that `select_marked_terms` returns."""
+        """Return whether each term of a word or a stem is trained."""
         frequencies = self._estimate_frequencies(terms)
         is_frequent = frequencies > self._collision_frequency
         is_marked = self.filter.confirm_terms(terms) | (
@@ -73,18 +84,29 @@ class TrainedTerms:
         )
         return is_marked & (frequencies > max(self._zero_frequency, min_frequency))
 
+    def confirm_decisive_terms(self, terms: Hashes) -> bool:
+        """Whether all are trained: terms of cells, or those of a vital function's word and its bigrams."""
+        return bool(self.filter.confirm_terms(list_decisive_keys(terms), _RECENT_PART_COUNT).all())
+
     def select_features(self, features: ParsedFeatures) -> ParsedFeatures:
         """Return `features` with only the trained terms, and only the trained words for the gate."""
         sources, hashes = features.term_sources, features.terms.hashes
         is_trained = (self.confirm_terms(sources) | (sources == 0)).all(axis=1)
         is_trained &= self._estimate_frequencies(hashes) > self._zero_frequency
         is_trained_word = self.confirm_terms(features.word_terms).all(axis=1) | (features.words.hashes == 0)
+        is_trained_word &= features.words.count_earlier_occurrences() < _MAX_GATE_OCCURRENCE_COUNT
         return replace(
             features,
             terms=select_terms(features.terms, is_trained | (hashes == 0)),
             gate_words=select_terms(features.words, is_trained_word),
             untrained_terms=select_terms(features.terms, ~is_trained | (hashes == 0)),
         )
+
+    def find_unreported_findings(self, features: Features) -> NDArray[np.bool_]:
+        """Return whether each word plainly reports a finding that is trained only in uncertain denials."""
+        keys = features.report_keys
+        is_reported = self.filter.confirm_terms(keys, _RECENT_PART_COUNT)
+        return np.asarray((keys != 0) & ~is_reported & self.confirm_terms(features.word_terms[:, 0]))
 
     def find_dropped_words(self, features: Features) -> NDArray[np.bool_]:
         """Return whether neither the term nor the stem of each word is trained."""
@@ -112,19 +134,21 @@ class TrainedTerms:
                 is_subject = np.isin(stems, _hash_subject_stems(self._options))
                 bigrams = combine_hashes(stems[:-1], stems[1:])[: len(stems) * self._options.bigrams]
                 is_marked = (is_subject[:-1] | is_subject[1:])[: len(bigrams)]
-                if not (
-                    self.confirm_terms(np.append(words, bigrams[is_marked]), min_frequency).all()
+                if is_denied_function(text.tokens, text.polarities, indices) or not (
+                    self.confirm_terms(words, min_frequency).all()
+                    and self.confirm_decisive_terms(np.append(words[is_subject], bigrams[is_marked]))
                     and (self._estimate_frequencies(bigrams) > min_frequency).all()
                 ):
                     yield row, b" ".join(text.tokens[index] for index in indices).decode(errors="replace")
             start += len(text.tokens)
 
 
-def remove_untrained_sentences(text: str, dropped_words: Sequence[str]) -> str:
-    """Return `text` for an encoder, which may read a new wording of a finding, but no other new remark."""
+def select_encoder_sentences(text: str, dropped_words: Sequence[str]) -> str:
+    """Return `text` for an encoder, without repeated sentences and untrained ones that name no finding."""
     dropped = set(dropped_words)
     first, *others = _SENTENCE_PATTERN.findall(text) or [text]
-    kept = [sentence for sentence in others if not _is_untrained_remark(sentence, dropped)]
+    distinct = {sentence.strip(" .;|"): sentence for sentence in others}.values()
+    kept = [sentence for sentence in distinct if not (dropped and _is_untrained_remark(sentence, dropped))]
     return text if len(kept) == len(others) else "".join([first, *kept])
 
 

@@ -19,7 +19,6 @@ from peermoe.model.builtin import (
     gate,
     implicit_cells,
     layers,
-    monotonicity,
     personal,
     personal_terms,
     selection,
@@ -27,7 +26,6 @@ from peermoe.model.builtin import (
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import (
     FeatureCache,
-    HashRows,
     Indices,
     ParsedFeatures,
     extract_other_readings,
@@ -39,6 +37,7 @@ from peermoe.model.builtin.label_order import (
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER
 from peermoe.model.builtin.local_update import TrainingBatch, compute_linear_deltas
 from peermoe.model.builtin.measurements import LocalColumn
+from peermoe.model.builtin.monotonicity import Component, mix_components
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
@@ -49,7 +48,7 @@ from peermoe.model.builtin.statistics import (
     detect_uninformative_labels,
     measure_calibration,
 )
-from peermoe.model.builtin.trained_terms import remove_untrained_sentences
+from peermoe.model.builtin.trained_terms import select_encoder_sentences
 from peermoe.model.deltas import find_bases
 from peermoe.model.factors import Coordinates
 from peermoe.model.ignored import UNTRAINED_WORDS, ScoredReading, UntrainedWords
@@ -102,7 +101,7 @@ class BuiltinTrainer(SamplingTrainer):
         self._offsets = np.zeros((EXPERT_COUNT, len(spec.labels)), np.float32)
         self._term_weights: Tensors = {}
         self._own_terms: Vector | None = None
-        self._acuity_count = count_acuities(spec.labels) if spec.list_urgent_indices() else 0
+        self.acuity_count = count_acuities(spec.labels) if spec.list_urgent_indices() else 0
         self._familiarity: tuple[Tensors, FamiliarityTest] | None = None
         # They are exported with the personal parts, for a trainer that has no notes to derive them from.
         self._local_columns: Mapping[str, LocalColumn] = {}
@@ -300,7 +299,7 @@ class BuiltinTrainer(SamplingTrainer):
                     ignored[row] = [*ignored.get(row, ()), (cell.column, untrained_cells[cell])]
         entry = self._columns[0].name if self._columns else TEXT_FIELD, UNTRAINED_VALUE
         for row in implicit_cells.find_untrained_rows(
-            texts, familiarity, self._options, bool(self._acuity_count)
+            texts, familiarity, self._options, bool(self.acuity_count)
         ):
             ignored[row] = [*ignored.get(row, ()), entry]
         return replace(routed, ignored_cells=ignored)
@@ -312,7 +311,7 @@ class BuiltinTrainer(SamplingTrainer):
         assert isinstance(features, ParsedFeatures)
         if familiarity := self._get_familiarity(shared):
             features = familiarity.trained_terms.select_features(features)
-        paths = batch.measurements.list_paths(shared, local_columns) if self._acuity_count else None
+        paths = batch.measurements.list_paths(shared, local_columns) if self.acuity_count else None
         return replace(batch.route_notes(shared, local_columns, features), paths=paths)
 
     def list_encoder_texts(self, batch: RoutedNotes, notes: Sequence[Note], shared: Tensors) -> list[str]:
@@ -320,17 +319,9 @@ class BuiltinTrainer(SamplingTrainer):
         texts, features = list(map(join_words, notes)), batch.features
         assert isinstance(features, ParsedFeatures)
         if features.untrained_terms and (familiarity := self._get_familiarity(shared)):
-            for row, words in familiarity.trained_terms.list_dropped_words(features).items():
-                texts[row] = remove_untrained_sentences(texts[row], words)
+            dropped = familiarity.trained_terms.list_dropped_words(features)
+            return [select_encoder_sentences(text, dropped.get(row, ())) for row, text in enumerate(texts)]
         return texts
-
-    def compute_monotonic_correction(
-        self, batch: RoutedNotes, compute_term_logits: Callable[[HashRows, Indices], Vector]
-    ) -> Vector:
-        shape = len(self._spec.labels), batch.terms.row_count
-        if not batch.paths:
-            return np.zeros(shape, np.float32)
-        return monotonicity.compute_correction(batch.paths, shape, self._acuity_count, compute_term_logits)
 
     def _update_local_columns(self, shared: Tensors) -> Mapping[str, LocalColumn]:
         if self._notes.count:
@@ -339,21 +330,31 @@ class BuiltinTrainer(SamplingTrainer):
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, RoutedNotes)
+        return mix_components(
+            [self.predict_component(batch, shared, experts)], batch.paths, self.acuity_count
+        )
+
+    def predict_component(
+        self, batch: RoutedNotes, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> Component:
         if not batch.terms.row_count:
-            return np.zeros((0, len(self._spec.labels)), np.float32)
+            return Component(np.zeros((0, len(self._spec.labels)), np.float32), None)
         logits = self._compute_batch_logits(batch, shared, experts.__getitem__).sum(axis=0)
         logits = self._apply_personal_weights(batch, logits)
-
-        def compute_term_logits(terms: HashRows, rows: Indices) -> Vector:
-            routes = batch.routes[rows]
-            second_routes = None if batch.second_routes is None else batch.second_routes[rows]
-            layer_logits = layers.compute_layer_logits(
-                terms, routes, shared, experts.__getitem__, second_routes
-            )
-            return personal_terms.apply_weights(terms, routes, layer_logits.sum(axis=0), self._term_weights)
-
-        logits = logits + self.compute_monotonic_correction(batch, compute_term_logits)
-        return compute_probabilities(personal.apply_offsets(logits, batch.routes, self._offsets)).T
+        probabilities = compute_probabilities(personal.apply_offsets(logits, batch.routes, self._offsets)).T
+        if not batch.paths:
+            return Component(probabilities, None)
+        terms, rows = batch.paths.split_terms()
+        routes, second_routes = (
+            batch.routes[rows],
+            None if batch.second_routes is None else batch.second_routes[rows],
+        )
+        logits = layers.compute_layer_logits(terms, routes, shared, experts.__getitem__, second_routes).sum(
+            axis=0
+        )
+        return Component(
+            probabilities, personal_terms.apply_weights(terms, routes, logits, self._term_weights)
+        )
 
     def find_abstain_reasons(
         self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.model.builtin.layers import compute_layer_logits
+from peermoe.model.builtin.monotonicity import Component
 from peermoe.model.builtin.notes import Notes
 from peermoe.model.builtin.solver import compute_losses
 from peermoe.model.builtin.spec import GENERAL_EXPERT
@@ -19,7 +20,6 @@ from peermoe.model.protocol import (
     ExpertLoader,
     ExpertUpdate,
     HeldOutScore,
-    RoutedBatch,
     SharedUpdate,
     Signature,
     Tensors,
@@ -95,8 +95,10 @@ class BlendedTrainer(TransformerTrainer):
     def score_expert(self, expert: int, shared: Tensors, weights: Tensors) -> HeldOutScore:
         return self._builtin.score_expert(expert, shared, weights)
 
-    def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
-        assert isinstance(batch, TransformerBatch)
-        builtin_share = share.get_builtin_share(shared)
-        builtin = self._builtin.predict_batch(batch.routed, shared, experts)
-        return builtin_share * builtin + (1 - builtin_share) * super().predict_batch(batch, shared, experts)
+    def _predict_components(
+        self, batch: TransformerBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> list[Component]:
+        builtin_share = float(share.get_builtin_share(shared))
+        builtin = self._builtin.predict_component(batch.routed, shared, experts)
+        (encoder,) = super()._predict_components(batch, shared, experts)
+        return [builtin._replace(share=builtin_share), encoder._replace(share=1 - builtin_share)]

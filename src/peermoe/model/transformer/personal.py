@@ -6,7 +6,7 @@ import numpy as np
 
 from peermoe.model.builtin import personal
 from peermoe.model.builtin.features import Indices
-from peermoe.model.builtin.solver import solve_logistic
+from peermoe.model.builtin.solver import compute_probabilities, solve_logistic
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT
 from peermoe.model.neural.dense import DenseDesign
 from peermoe.model.protocol import Tensors, Vector
@@ -18,6 +18,7 @@ _HEAD_PRECISION: Final = 3.0
 # Further precision of `fit_bias`, per note.
 _TRAINING_BIAS_PRECISION: Final = 0.01
 _COHORT_SCALE_PRECISION: Final = 1.0
+_AMPLIFICATION_PRECISION: Final = 1.0
 _ITERATION_COUNT: Final = 12
 
 
@@ -84,6 +85,25 @@ def _fit_cohort_scale(logits: Vector, cohort_logits: Vector, labels: Indices) ->
     return np.float32(
         solve_logistic(_ScaleDesign(centred), logits.copy(), labels, *arrays, _ITERATION_COUNT)[-1]
     )
+
+
+def measure_amplification(parts: PersonalParts, logits: Vector, features: Vector, routes: Indices) -> float:
+    """Return the factor, at least 1, by which `parts` only amplify the `logits` of the fitted notes.
+
+    The network has trained on those notes, so amplification fits them, and is overconfident on new ones.
+    """
+    probabilities = compute_probabilities(logits)
+
+    def centre_values(values: Vector) -> Vector:
+        values = values - values.mean(axis=1, keepdims=True)
+        return np.asarray(values - (probabilities * values).sum(axis=0))
+
+    base, change = (
+        centre_values(logits),
+        centre_values(parts.correct_logits(logits, features, routes) - logits),
+    )
+    variance = float((probabilities * np.square(base)).sum()) + _AMPLIFICATION_PRECISION
+    return 1 + max(float((probabilities * base * change).sum()) / variance, 0)
 
 
 def fit_parts(

@@ -16,6 +16,7 @@ from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.label_order import compute_scaled_basis, is_ordered
 from peermoe.model.builtin.measurements import IgnoredCells
+from peermoe.model.builtin.monotonicity import Component, mix_components
 from peermoe.model.builtin.notes import Notes, RoutedNotes, count_routes
 from peermoe.model.builtin.randomness import create_generator
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
@@ -78,6 +79,7 @@ _PRECOMPUTATION_STEP_LENGTH: Final = 24
 _PREDICTION_STEP_LENGTH: Final = 512
 # It separates the exported personal tensors from those of the built-in model.
 _PERSONAL_PREFIX: Final = "transformer."
+_TEMPERATURE: Final = f"{_PERSONAL_PREFIX}temperature"
 
 
 class TrainingNotes(NamedTuple):
@@ -142,6 +144,8 @@ class TransformerTrainer(SamplingTrainer):
         self.has_provisional_fit = False
         self._training = LocalTraining(spec, composer, self._uses_bfloat16)
         self._personal = personal.create_zero_parts(*spec.expert_shapes[HEAD_WEIGHT])
+        # It divides the personalised logits, and so changes no label.
+        self._temperature: Vector | None = None
         # As at the last `personalise_model`, for `score_expert`.
         self._common_experts: dict[int, Expert] = {}
         self.batch_length = _MAX_TERM_NOTE_COUNT
@@ -334,6 +338,9 @@ class TransformerTrainer(SamplingTrainer):
                 is_ordered(shared),
                 self._common_experts.get(COHORT_EXPERT),
             )
+            if self._options.revision > 1 and COHORT_EXPERT in self._common_experts:
+                factor = personal.measure_amplification(self._personal, logits, features, routes)
+                self._temperature = np.array([factor], np.float32)
 
     def _compute_training_logits(
         self, rows: Indices, shared: Tensors, load_expert: ExpertLoader
@@ -404,7 +411,16 @@ class TransformerTrainer(SamplingTrainer):
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, TransformerBatch)
+        components = self._predict_components(batch, shared, experts)
+        result = mix_components(components, batch.routed.paths, self._builtin.acuity_count)
+        if self._temperature is not None:
+            result **= 1 / self._temperature
+            result /= result.sum(axis=1, keepdims=True)
+        return result
 
+    def _predict_components(
+        self, batch: TransformerBatch, shared: Tensors, experts: Mapping[int, Tensors]
+    ) -> list[Component]:
         def predict_without_denials(rows: Indices) -> Vector:
             texts = [remove_negated_words(batch.texts[row]) for row in rows]
             # `experts` has only those of the original notes.
@@ -412,7 +428,11 @@ class TransformerTrainer(SamplingTrainer):
             return self._compute_probabilities(replace(batch, routed=routed, texts=texts), shared, experts)
 
         probabilities = self._compute_probabilities(batch, shared, experts)
-        return denials.resolve_disagreements(batch.routed.features, probabilities, predict_without_denials)
+        result = denials.resolve_disagreements(batch.routed.features, probabilities, predict_without_denials)
+        if not (paths := batch.routed.paths):
+            return [Component(result, None)]
+        terms, _ = paths.split_terms()
+        return [Component(result, forward.compute_cell_logits(terms, shared, experts[GENERAL_EXPERT]))]
 
     def _compute_probabilities(
         self, batch: TransformerBatch, shared: Tensors, experts: Mapping[int, Tensors]
@@ -421,9 +441,6 @@ class TransformerTrainer(SamplingTrainer):
         encoder, parts, routes = self._composer.encoder, self._personal, batch.routed.routes
         probabilities = np.empty((2, len(routes), len(self._spec.labels)), np.float32)
         order = np.argsort(list(map(len, batch.texts)), kind="stable")
-        correction = self._builtin.compute_monotonic_correction(
-            batch.routed, lambda terms, _: forward.compute_cell_logits(terms, shared, experts[GENERAL_EXPERT])
-        )
         for start in range(0, len(order), _PREDICTION_STEP_LENGTH):
             rows = order[start : start + _PREDICTION_STEP_LENGTH]
             windows = encoder.tokenize_texts([batch.texts[row] for row in rows])
@@ -431,7 +448,7 @@ class TransformerTrainer(SamplingTrainer):
             features -= shared[initial_head.FEATURE_MEAN]
             design = create_design(batch.routed, rows, shared)
             logits = forward.compute_logits(features, design, routes[rows], shared, experts.__getitem__)
-            logits = parts.correct_logits(logits, features, routes[rows]) + correction[:, rows]
+            logits = parts.correct_logits(logits, features, routes[rows])
             by_terms = forward.replace_encoder_logits(
                 logits, features, design, shared, experts[GENERAL_EXPERT]
             )
@@ -480,7 +497,8 @@ class TransformerTrainer(SamplingTrainer):
 
     def export_personal(self) -> Tensors:
         parts = {_PERSONAL_PREFIX + name: tensor for name, tensor in self._personal._asdict().items()}
-        return {**self._builtin.export_personal(), **parts}
+        temperature = {} if self._temperature is None else {_TEMPERATURE: self._temperature}
+        return {**self._builtin.export_personal(), **parts, **temperature}
 
     def import_personal(self, tensors: Tensors) -> None:
         others, parts = dict(tensors), []
@@ -490,5 +508,11 @@ class TransformerTrainer(SamplingTrainer):
                 raise InputError(
                     f"the personal tensor {name!r} has shape {tensor.shape}, expected {zeros.shape}"
                 )
+        temperature = others.pop(_TEMPERATURE, None)
+        if temperature is not None and not (temperature.shape == (1,) and temperature[0] >= 1):
+            raise InputError(
+                f"the personal tensor {_TEMPERATURE!r} is {temperature}, expected one value of 1 or more"
+            )
         self._builtin.import_personal(others)
+        self._temperature = None if temperature is None else np.array(temperature, np.float32)
         self._personal = personal.PersonalParts(*parts)

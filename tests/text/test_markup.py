@@ -1,0 +1,63 @@
+"""Markup reads like the text that a reader sees, without what is struck out."""
+
+import openpyxl
+import pytest
+from openpyxl.cell.rich_text import CellRichText, TextBlock
+from openpyxl.cell.text import InlineFont
+from openpyxl.styles import Font
+
+from peermoe.data.workbook import read_table_text
+from peermoe.text import normalise_text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "<html><head><title>Head CT</title><style>p {color:red}</style></head><body>seizure</body></html>",
+        '<?xml version="1.0"?><!DOCTYPE html><div xmlns="xhtml">seizure<o:p></o:p></div>',
+        "<script>var no = 1 < 2;</script><section><article>seizure</article></section><!-- no -->",
+        "&lt;p&gt;seizure&lt;/p&gt;",
+        *(f"<{tag}>no </{tag}>seizure" for tag in ("s", "del", "STRIKE", "template")),
+        *(
+            f"<span {attribute}><b>no</b> </span>seizure"
+            for attribute in ('style="text-decoration:line-through"', "style='display: none;'", "hidden")
+        ),
+        '<style><!-- p .a, #b {visibility:hidden} --></style><p><i class="c a">no </i><i id=b>no</i>seizure',
+        '<content revised="delete">no </content>seizure',
+        *("~~no~~ seizure", "n\u0336o\u0336 seizure", "[s]no[/s] seizure", "\x1b[9mno\x1b[29m seizure"),
+    ],
+)
+def test_only_visible_text_is_read(text):
+    assert normalise_text(text) == "seizure"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "<S> chest pain <O> pale",
+        "pain <a week, temp >38",
+        "BP <90 and HR >100",
+        "hit <head> x2",
+        "~~2 days ~~3x",
+        "R&not L",
+    ],
+)
+def test_plain_text_with_the_same_characters_is_kept(text):
+    assert normalise_text(text) == text
+
+
+def test_form_controls_and_source_indentation():
+    document = '<p>no\n    fever</p><label><input type="checkbox" checked>seizure</label>'
+    assert normalise_text(document) == "no fever. [x] seizure"
+
+
+def test_struck_text_of_a_workbook_is_not_read(tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in (
+        ["text", "notes"],
+        [CellRichText(TextBlock(InlineFont(strike=True), "no "), "seizure"), "well"],
+    ):
+        workbook.active.append(row)
+    workbook.active["B2"].font = Font(strike=True)
+    workbook.save(tmp_path / "notes.xlsx")
+    assert read_table_text(tmp_path / "notes.xlsx", "utf-8", ["text"]).splitlines()[1] == "seizure,"
