@@ -6,7 +6,7 @@
 
 **Cause.** An evaluation fitted every release again, unless the clinic served or prepared it at that moment.
 
-**Fix.** A manifest records that it has been served, and an evaluation scores that fit. A release that was replaced before this upgrade has no such record.
+**Fix.** A manifest records that it has been served, and an evaluation scores that fit. A manifest of format 1 has no such record, and is always kept.
 
 **Cost.** None.
 

@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.support.approval import ApprovalHarness
+from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.storage.cache import CacheDirectory
+from tests.support.approval import BLOBS, ApprovalHarness
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -53,3 +55,8 @@ async def test_evaluation_keeps_the_fit_of_a_release_that_was_approved_earlier(t
     clinic = ApprovalHarness(tmp_path, b"damaged", clinic.adoption)
     assert await clinic.evaluate_release("r1") == b"first"
     assert await clinic.promote_release("r1") == b"first"
+
+
+async def test_evaluation_keeps_a_fit_of_format_1_because_it_may_have_been_approved(tmp_path):
+    ReleaseStore(tmp_path, CacheDirectory(tmp_path)).write_manifest(Manifest(BLOBS, b"first"), "r1")
+    assert await ApprovalHarness(tmp_path, b"damaged").evaluate_release("r1") == b"first"

@@ -10,7 +10,7 @@ from peermoe.clinic.approval import ApprovedChannel
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.protocol.control import Approval, ReleaseBlob
 from peermoe.serving.bundle import Bundle
-from peermoe.serving.release_store import Manifest, ReleaseStore
+from peermoe.serving.release_store import MANIFEST_FORMAT_VERSION, Manifest, ReleaseStore
 from peermoe.storage.cache import CacheDirectory
 
 BLOBS = {0: ReleaseBlob(0, compute_digest(b""), None, 0)}
@@ -76,4 +76,4 @@ class ApprovalHarness:
 
     def _fit_manifest(self, _, blobs):
         notes = self.train_notes
-        return Manifest(blobs, notes or b"", has_notes=bool(notes))
+        return Manifest(blobs, notes or b"", has_notes=bool(notes), format_version=MANIFEST_FORMAT_VERSION)

@@ -205,7 +205,8 @@ class ApprovedChannel:
         adoption = self._approval.adoption if self._approval else None
         if adoption and adoption.promotion.release == release:
             digests.append(adoption.model_digest)
-        return manifest.is_approved or manifest.compute_digest() in digests
+        # A manifest of format 1 does not record whether it was served.
+        return manifest.is_approved or manifest.format_version == 1 or manifest.compute_digest() in digests
 
     async def _find_manifest(self, release: str, blobs: dict[int, ReleaseBlob]) -> Manifest | None:
         """Call this after the release has been fetched, which updates the loader's `creation_times`."""

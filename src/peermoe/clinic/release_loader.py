@@ -184,6 +184,14 @@ class ReleaseLoader:
         """Return the manifest as it is to be stored and served."""
         manifest = await self.worker.run_function(self._storage.complete_manifest, manifest)
         assert manifest.model
+        current = self._storage.spec.get_columns()
+        for column in bind_spec(self._config, manifest.model.spec).declarations:
+            if column.local_unit and msgspec.structs.replace(column, local_unit="") in current:
+                logger.warning(
+                    "the approved release still reads column %r in %s; if its numbers have changed to the "
+                    "network's unit, declare %r in `columns` under [notes]",
+                    *(column.name, column.local_unit, column.format_declaration()),
+                )
         settings = ReleaseSettings(
             manifest.compute_digest(), manifest.model_id, manifest.model, manifest.settings_digest
         )
