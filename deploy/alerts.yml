@@ -45,11 +45,28 @@ groups:
         annotations:
           summary: "One more failure may stop saves."
       - alert: PeermoeRoundsStopped
-        expr: changes(peermoe_round[3h]) == 0 and peermoe_is_paused == 0
-        for: 3h
+        # The ranges bridge a failed scrape, which would restart `for`.
+        expr: >-
+          changes(peermoe_round[10m]) == 0
+          and max_over_time(peermoe_is_paused[10m]) == 0 and max_over_time(peermoe_is_finished[10m]) == 0
+        for: 2h50m
         labels: {severity: critical}
         annotations:
-          summary: "Hourly rounds have stopped."
+          summary: "No round has opened for 3 hours."
+      - alert: PeermoeNothingMerged
+        expr: >-
+          max_over_time(peermoe_last_round_merged_count[10m]) == 0
+          and max_over_time(peermoe_is_paused[10m]) == 0 and max_over_time(peermoe_is_finished[10m]) == 0
+        for: 2h20m
+        labels: {severity: critical}
+        annotations:
+          summary: "Three hourly rounds have merged no contribution. The dashboard lists the deferred merges."
+      - alert: PeermoeDiskFault
+        expr: peermoe_disk_fault == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The coordinator cannot write its copy of the ledger."
       - alert: PeermoeQualityShifted
         expr: peermoe_shifted_clinic_count > 0
         for: 5m

@@ -39,7 +39,7 @@ def test_repeated_notes_are_filtered_once_and_answered_by_each_version(network, 
 
 
 def test_scoring_yields_after_each_step_and_follows_changed_notes(network):
-    scorer, name = Scorer(len(LABELS)), CLINICS[0].name
+    scorer, name = Scorer(len(LABELS), Mock()), CLINICS[0].name
     bundle = SimpleNamespace(
         trainer=SimpleNamespace(scoring_step_length=4),
         predict_notes=Mock(side_effect=lambda texts: (None, network.answer_texts(name, texts))),

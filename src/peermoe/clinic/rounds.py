@@ -195,7 +195,8 @@ class RoundDriver:
             report.match_report,
             report.comparison,
             report.quality,
-            report.shifts,
+            # A round without scores does not end a shift.
+            self._training.shifts.reported if self._training.is_enabled else (),
         )
         self._reported_upload_bytes, model.refresh_bytes, exchange.peak_slot_count = upload_bytes, 0, 0
         self._context.link.send_message(finished, 0.0)

@@ -32,10 +32,10 @@ class _Score(NamedTuple):
 class Scorer:
     """The steps of `score_bundle` run on the trainer's thread, and other jobs between them."""
 
-    def __init__(self, label_count: int) -> None:
+    def __init__(self, label_count: int, detector: ShiftDetector) -> None:
         self.approved: Bundle | None = None
         self._label_count = label_count
-        self._detector = ShiftDetector(label_count)
+        self._detector = detector
         # The approved model's score changes only with the promotion or the notes.
         self._approved_score: tuple[object, Notes, _Score] | None = None
         self._texts: Sequence[Note] = ()
@@ -45,13 +45,11 @@ class Scorer:
         self, bundle: Bundle, test: Notes | None, train: Notes | None
     ) -> Generator[None, None, Report]:
         latest = (yield from self._score_notes(bundle, test)) if test and test.texts else None
-        shifts = self._detector.list_shifts(
-            latest.counts if latest else None, train.label_indices if train else ()
-        )
+        self._detector.list_shifts(latest.counts if latest else None, train.label_indices if train else ())
         if not (test and latest):
-            return Report(shifts=shifts)
+            return Report()
         comparison = yield from self._compare_channels(latest, test)
-        return Report(latest.accuracy, comparison=comparison, quality=latest.quality, shifts=shifts)
+        return Report(latest.accuracy, comparison=comparison, quality=latest.quality)
 
     def _compare_channels(
         self, latest: _Score, notes: Notes
@@ -64,7 +62,8 @@ class Scorer:
         self._approved_score = approved.promotion, notes, score
         old_rate, new_rate = score.quality.under_triage_rate, latest.quality.under_triage_rate
         rates = None if old_rate is None or new_rate is None else (old_rate, new_rate)
-        return ChannelComparison(approved.promotion.release, (score.accuracy, latest.accuracy), rates)
+        promotion, accuracies = approved.promotion, (score.accuracy, latest.accuracy)
+        return ChannelComparison(promotion.release, accuracies, rates, promotion.version)
 
     def _split_notes(self, texts: Sequence[Note], trainer: Trainer) -> list[RepeatedNotes]:
         """Return the same batches until the notes change."""

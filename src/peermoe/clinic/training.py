@@ -15,6 +15,7 @@ from peermoe.clinic.core.round import Report, Selection
 from peermoe.clinic.health import HealthReporter
 from peermoe.clinic.ingestion import LoadedNotes, NoteIngestion
 from peermoe.clinic.scoring import Scorer
+from peermoe.clinic.shifts import ShiftDetector
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
@@ -72,7 +73,9 @@ class Training:
         self._model = model
         self.adopted: LoadedNotes | None = None
         self.reporter = health
-        self.scorer = Scorer(len(context.genesis.model.labels))
+        labels = context.genesis.model.labels
+        self.shifts = ShiftDetector(labels, context.environment.open_cache(config.state_directory / "shifts"))
+        self.scorer = Scorer(len(labels), self.shifts)
         self._checked_shared: Tensors | None = None
         self._incompatible_columns: list[str] | None = None
         self._used_experts: Collection[int] = model.experts

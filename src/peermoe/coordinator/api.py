@@ -129,12 +129,14 @@ class CoordinatorApi:
             metrics["token_wait_seconds"] = metrics.pop("token_wait_s")
             metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
             metrics["catching_up_witness_count"] = len(status.catching_up_witnesses)
-            metrics["problems_total"] = self._service.get_view().problem_count
+            metrics["problems_total"] = self._service.get_view().problem_counts.total()
+            metrics["is_finished"] = status.phase == "finished"
             self.recorder.update_history()
             metrics |= self.recorder.history.compute_metrics()
         if self._service.results:
             result = self._service.results[-1]
             metrics["last_round_duration_seconds"] = result.duration_s
+            metrics["last_round_merged_count"] = sum(item.merged_count for item in result.lineages)
             metrics["last_round_server_bytes"] = result.server_bytes
             metrics["last_round_peer_bytes"] = sum(clinic.upload_bytes for clinic in result.clinics.values())
         return metrics

@@ -14,6 +14,8 @@ class ChannelComparison(msgspec.Struct, frozen=True, array_like=True):
     release: Annotated[str, msgspec.Meta(max_length=200)]
     accuracies: tuple[_Rate, _Rate]
     under_triage_rates: tuple[_Rate, _Rate] | None
+    # Of the promotion. Releases up to 0.4 did not store it.
+    version: int | None = None
 
 
 class Quality(msgspec.Struct, frozen=True, array_like=True):
@@ -43,7 +45,8 @@ class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
     accuracy: float | None = None
     comparison: ChannelComparison | None = None
     quality: Quality | None = None
-    shifts: tuple[Shift, ...] = ()
+    # None if it did not finish the round.
+    shifts: tuple[Shift, ...] | None = None
     # Bytes sent to peers, and bytes of background refresh received, since its previous report.
     upload_bytes: int = 0
     refresh_bytes: int = 0
@@ -235,7 +238,7 @@ class FleetView(msgspec.Struct, kw_only=True):
     under_replicated: list[str]
     # What `lost_count` counts.
     lost: list[str] = []
-    # refusal or failure code -> count since the coordinator started
+    # refusal or failure code -> count; it continues after a restart or a takeover
     problem_counts: dict[str, int]
     # Why training has stopped; empty otherwise.
     alarm: str = ""

@@ -19,7 +19,9 @@ def browser_context():
     if (path := shutil.which("chromium")) is None:
         pytest.skip("chromium is not on PATH")
     with sync_playwright() as playwright:
-        context = playwright.chromium.launch(executable_path=path, args=_CHROMIUM_ARGUMENTS).new_context()
+        browser = playwright.chromium.launch(executable_path=path, args=_CHROMIUM_ARGUMENTS)
+        # The tests' certificates are self-signed.
+        context = browser.new_context(ignore_https_errors=True)
         # This tab keeps the window open. A new window costs three times the CPU time of a new tab.
         context.new_page()
         yield context

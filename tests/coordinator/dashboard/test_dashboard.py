@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -88,7 +89,7 @@ def large_fleet_url(tmp_path, clinics):
 
     async def build_fleet(timeout_s):
         return reports.FleetView(
-            clinics=clinics, lineages=lineages, under_replicated=[MARKUP], problem_counts={MARKUP: 1}
+            clinics=clinics, lineages=lineages, under_replicated=[MARKUP], problem_counts={}
         )
 
     results = [create_result(number, 1199) for number in range(1, 65)]
@@ -97,6 +98,8 @@ def large_fleet_url(tmp_path, clinics):
         count_lineage_users=dict,
         map_absences=dict,
         map_used_experts=dict,
+        state=SimpleNamespace(epoch=1),
+        problem_counts=Counter({MARKUP: 1}),
     )
     ledger = SimpleNamespace(changed=Signal(), mirror=HistoryMirror(), has_followed=False)
     service = SimpleNamespace(
@@ -167,15 +170,27 @@ def test_clinics_with_a_worse_newest_model_or_another_release_are_listed_first(
     clinics[999].promoted_release = "v2"
     page.goto(large_fleet_url)
     expect(page.locator("#release-counts")).to_have_text(
-        "1,199 on v1; 1 not on their promoted release; the newest model is worse at 2"
+        "1,199 on v1; 1 not on their promoted release; the newest model is worse at 2 of 1,199 compared"
     )
     assert page.locator("#release-rows tr").all_text_contents()[:4] == [
-        "clinic-999v1; not yet v270% \u2192 75%20% \u2192 20%",
-        "clinic-700v190% \u2192 75% worse20% \u2192 20%",
-        "clinic-900v170% \u2192 75%20% \u2192 40% worse",
-        "clinic-0v170% \u2192 75%20% \u2192 20%",
+        "clinic-999v1; not yet v270% \u2192 75%20% \u2192 20%round 64",
+        "clinic-700v190% \u2192 75% worse20% \u2192 20%round 64",
+        "clinic-900v170% \u2192 75%20% \u2192 40% worseround 64",
+        "clinic-0v170% \u2192 75%20% \u2192 20%round 64",
     ]
     assert len(send_request(large_fleet_url, None, "GET", "/v1/overview").body) < 52_000
+
+
+def test_narrow_releases_table_breaks_no_name(large_fleet_url, clinics, page):
+    for clinic in clinics[:3]:
+        clinic.promoted_release = clinic.served_release = "scheduled-2027-01-10"
+    clinics[1].name = "riverside-community-hospital"
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(large_fleet_url)
+    cells = page.locator("#release-rows td:nth-child(-n + 2)")
+    expect(cells).to_have_count(6)
+    assert max(cell.bounding_box()["height"] for cell in cells.all()) < 24
+    assert page.locator("#releases .scrolling").evaluate("box => box.scrollWidth === box.clientWidth")
 
 
 @pytest.mark.parametrize("scheme", ["light", "dark"])

@@ -96,6 +96,30 @@ def test_sign_out_forgets_the_token(dashboard):
     assert dashboard.evaluate("sessionStorage.length") == 0
 
 
+def test_sign_out_reaches_the_other_tabs(network, dashboard, browser_context):
+    with browser_context.new_page() as other_page:
+        other_page.goto(f"{network.url}/#token={network.token}")
+        other_page.click("#sign-out")
+        expect(dashboard.locator("#login")).to_be_visible()
+
+
+def test_token_stays_for_a_reload_but_not_for_a_return_from_another_origin(network, dashboard):
+    dashboard.reload()
+    expect(dashboard.locator("#connection")).to_have_text("connected")
+    dashboard.goto(f"{network.proxy_url}/{COORDINATOR}/#token={network.token}")
+    dashboard.click("#sign-out")
+    expect(dashboard.locator("#login")).to_be_visible()
+    dashboard.go_back()
+    expect(dashboard).to_have_url(f"{network.url}/")
+    expect(dashboard.locator("#login")).to_be_visible()
+
+
+def test_token_without_the_scope_is_told_so(network, page):
+    token = network.run_command(COORDINATOR, "token", "create", "app", "--scope", "predict").stdout.strip()
+    page.goto(f"{network.url}/#token={token}")
+    expect(page.locator("#alert")).to_have_text("This token lacks the scope monitor.")
+
+
 def test_revoked_token_closes_a_clinic_s_details(network, page):
     token = network.run_command(
         COORDINATOR, "token", "create", "visitor", "--scope", "monitor"
@@ -105,6 +129,7 @@ def test_revoked_token_closes_a_clinic_s_details(network, page):
     expect(page.locator("#details-facts")).to_contain_text("live")
     network.run_command(COORDINATOR, "token", "revoke", "visitor")
     expect(page.locator("#details")).to_be_hidden()
+    expect(page.locator("#alert")).to_have_text("This token is unknown or revoked.")
 
 
 def test_keyboard_reaches_a_clinic_s_details_on_a_narrow_screen(network, dashboard):
@@ -168,6 +193,7 @@ def test_alarm_says_that_every_export_is_broken(network, dashboard):
         for path in contents:
             path.write_text("other,columns\n1,2\n")
         expect(dashboard.locator("#alert")).to_contain_text("unreadable export")
+        expect(dashboard.locator("#connection")).to_have_text("action required")
     finally:
         for path, content in contents.items():
             path.write_bytes(content)
@@ -208,10 +234,7 @@ def test_events_name_each_action_with_its_target_and_time(network, dashboard):
     expect(events.first).to_have_text(
         re.compile(rf"Round \d+, .*\d:\d\d.*: Release pilot promoted to {network.clinic}$")
     )
-    network.run_command(COORDINATOR, "pause")
-    round_number = network.wait_for_json(
-        COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused"
-    )["round"]
+    round_number = pause_training(network)
     for target in (round_number - 1, round_number - 1):
         network.post_json(COORDINATOR, "/v1/rollbacks", {"round": target})
     expect(events.filter(has_text=f"Rolled back to round {round_number - 1}")).to_have_count(2)
@@ -225,7 +248,7 @@ def test_releases_show_who_serves_which_and_a_lost_approval_stays_flagged(networ
     name, row = network.clinic, dashboard.locator(f"#release-rows [data-key={network.clinic}]")
     network.run_command(COORDINATOR, "release", "first")
     network.run_command(COORDINATOR, "promote", "--force", "first")
-    expect(row).to_have_text(re.compile(rf"{name}first([\d.]+% \u2192 [\d.]+%( worse)?){{2}}$"))
+    expect(row).to_have_text(re.compile(rf"{name}first([\d.]+% \u2192 [\d.]+%( worse)?){{2}}round \d+$"))
     network.kill_node(name)
     # Other notes cannot reproduce the approved fit.
     shutil.rmtree(network.directory / name / "state")
@@ -250,6 +273,47 @@ def test_releases_show_who_serves_which_and_a_lost_approval_stays_flagged(networ
     expect(dashboard.locator("#release-counts")).to_contain_text("6 on second")
 
 
+def pause_training(network):
+    network.run_command(COORDINATOR, "pause")
+    status = network.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused")
+    return status["round"]
+
+
+def test_comparison_that_is_missing_or_predates_a_rollback_says_so(network, dashboard):
+    counts = dashboard.locator("#release-counts")
+    round_number = pause_training(network)
+    network.run_command(COORDINATOR, "release", "paused")
+    network.run_command(COORDINATOR, "promote", "--force", "paused")
+    network.post_json(COORDINATOR, "/v1/rollbacks", {"round": round_number - 1})
+    expect(counts).to_have_text("6 on paused; 6 not compared yet")
+    expect(dashboard.locator("#release-rows td:last-child")).to_have_text(["not compared yet"] * 6)
+    network.run_command(COORDINATOR, "resume")
+    expect(counts).to_have_text(re.compile(r"^6 on paused; the newest model is worse at \d of 6 compared$"))
+    pause_training(network)
+    network.run_command(COORDINATOR, "rollback", "--release", "paused")
+    expect(counts).to_have_text("6 on paused; 6 with an outdated comparison")
+    network.run_command(COORDINATOR, "resume")
+
+
+def test_comparison_of_a_clinic_that_missed_rounds_is_marked_with_its_round(network, dashboard):
+    name, cell = network.clinic, dashboard.locator(f"#release-rows [data-key={network.clinic}] td").last
+    network.run_command(COORDINATOR, "release", "missed")
+    network.run_command(COORDINATOR, "promote", "--force", "missed")
+    expect(dashboard.locator("#release-counts")).to_have_text(re.compile("^6 on missed;.* of 6 compared$"))
+    network.kill_node(name)
+    network.wait_for_round(network.wait_for_ready(COORDINATOR)["round"] + 2)
+    pause_training(network)
+    network.start_node(name)
+    details = network.wait_for_json(
+        COORDINATOR, f"/v1/clinics/{name}", lambda details: details["clinic"]["state"] == "live"
+    )
+    expect(cell).to_have_text(expected := f"round {details['accuracy_round']} outdated")
+    dashboard.click(f"#release-rows [value={name}]")
+    expect(dashboard.locator("#details-facts")).to_contain_text(f"Comparison{expected}")
+    network.run_command(COORDINATOR, "resume")
+    expect(cell).to_have_text(re.compile(r"^round \d+$"))
+
+
 def test_frozen_witnesses_are_named_between_rounds_and_figures_are_marked_unconfirmed(network, dashboard):
     hosts = network.clinic_names[:3]
     network.run_command(COORDINATOR, "pause")
@@ -261,6 +325,7 @@ def test_frozen_witnesses_are_named_between_rounds_and_figures_are_marked_unconf
         with freeze_nodes(network, hosts[2:]):
             expect(dashboard.locator("#alert")).to_have_text(re.compile("lost 3 of 5.*" + ".*".join(hosts)))
             expect(dashboard.locator("#tiles")).to_contain_text("2 of 5 witnesses connected")
+            expect(dashboard.locator("#connection")).to_have_text("training stopped")
             expect(dashboard.locator("#tiles .badge")).to_have_text(["unconfirmed"] * 6)
             assert network.send_request(COORDINATOR, "GET", "/readyz").status == 503
     expect(dashboard.locator("#tiles .badge")).to_have_count(0)
@@ -269,8 +334,7 @@ def test_frozen_witnesses_are_named_between_rounds_and_figures_are_marked_unconf
 
 def test_takeover_is_linked_behind_a_proxy_and_continues_the_charts_and_totals(network, page):
     # Without a round after the takeover, everything that the standby shows is from before it.
-    network.run_command(COORDINATOR, "pause")
-    network.wait_for_json(COORDINATOR, "/v1/status", lambda status: status["phase"] == "paused")
+    pause_training(network)
     # The page loads before the coordinator knows its standby.
     page.goto(f"{network.proxy_url}/{COORDINATOR}/#token={network.token}")
     network.kill_node(network.clinic)

@@ -9,7 +9,7 @@ import msgspec
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.protocol import SHARED, HeldOutScore
 from peermoe.protocol.control import Head, Intent, RoundClosing, RoundOpen, Welcome, Withdraw
-from peermoe.protocol.reports import ChannelComparison, Quality, Shift
+from peermoe.protocol.reports import ChannelComparison, Quality
 from peermoe.serving.versions import ServedVersion
 
 
@@ -37,7 +37,6 @@ class Report:
     match_report: MatchReport = field(default_factory=MatchReport)
     comparison: ChannelComparison | None = None
     quality: Quality | None = None
-    shifts: tuple[Shift, ...] = ()
 
 
 # Jobs: effects that are answered with `JobFinished`, unless they are cancelled.

@@ -1,5 +1,6 @@
 """Everything that code outside the core may read of it."""
 
+from collections import Counter
 from collections.abc import Iterable, Set
 from typing import NamedTuple
 
@@ -83,8 +84,9 @@ class CoreView:
         return len(self._fleet.members)
 
     @property
-    def problem_count(self) -> int:
-        return self._fleet.problem_counts.total()
+    def problem_counts(self) -> Counter[str]:
+        """Of this epoch."""
+        return self._fleet.problem_counts
 
     @property
     def shared_sample(self) -> Set[str]:

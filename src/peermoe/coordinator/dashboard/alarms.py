@@ -1,18 +1,25 @@
 """Tells an outage that needs an operator from an ordinary wait."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
+from peermoe.coordinator.dashboard.history import ClinicHistory
 from peermoe.ledger.membership import count_majority, count_recovery_quorum
 from peermoe.protocol.control import Health
 from peermoe.protocol.reports import Shift, Status
 
+STOP_PREFIX = "Training has stopped"
 _HOLDER_COUNT = 2
 _MAX_LISTED_COUNT = 10
 _SHIFT_TEXTS: dict[Shift, str] = {
     "accuracy": "Accuracy on the test notes has fallen",
     "abstentions": "Abstentions on the test notes have risen",
     "label_mix": "The mix of labels in the training notes has changed",
+}
+# By whether the shift began with a rollback.
+_SHIFT_ENDINGS = {
+    False: ". Check the exports there.",
+    True: " since the rollback or model change. Evaluate the model before you promote it.",
 }
 _FATAL_PROBLEMS = ("missing", "empty", "unreadable")
 
@@ -41,16 +48,16 @@ def describe_alarm(
         )
     if 2 * len(absent_witnesses) >= status.witness_count:
         return (
-            f"Training has stopped: the ledger has lost {len(absent_witnesses)} of {status.witness_count} "
+            f"{STOP_PREFIX}: the ledger has lost {len(absent_witnesses)} of {status.witness_count} "
             f"witnesses. Start or reconnect {describe_witnesses(absent_witnesses, hosts)}."
         )
     if not is_committing:
-        return f"Training has stopped: the ledger cannot commit ({status.detail})."
+        return f"{STOP_PREFIX}: the ledger cannot commit ({status.detail})."
     # An author is not a holder of its own contribution.
     needed_count = _HOLDER_COUNT + (status.live_clinic_count == status.live_inbound_count)
     if status.round and status.live_inbound_count < needed_count:
         return (
-            f"Training has stopped: saving needs {needed_count} live clinics that accept connections, "
+            f"{STOP_PREFIX}: saving needs {needed_count} live clinics that accept connections, "
             f"and there are {status.live_inbound_count}."
         )
     if status.destroyed:
@@ -119,9 +126,12 @@ def list_input_warnings(reports: Mapping[str, Health | None]) -> list[str]:
     return warnings
 
 
-def list_shift_warnings(shifts: Mapping[str, Collection[Shift]]) -> list[str]:
+def list_shift_warnings(clinics: Mapping[str, ClinicHistory]) -> list[str]:
+    names = defaultdict(list)
+    for name, clinic in sorted(clinics.items()):
+        for shift in clinic.shifts:
+            names[shift, shift in clinic.rollback_shifts].append(name)
     return [
-        f"{text} at {_format_names(names)}. Check the exports there."
-        for shift, text in _SHIFT_TEXTS.items()
-        if (names := sorted(name for name, items in shifts.items() if shift in items))
+        f"{_SHIFT_TEXTS[shift]} at {_format_names(items)}{_SHIFT_ENDINGS[follows_rollback]}"
+        for (shift, follows_rollback), items in sorted(names.items())
     ]

@@ -31,6 +31,8 @@ class ClinicHistory(msgspec.Struct, kw_only=True, gc=False):
     comparison: ChannelComparison | None = None
     quality: Quality | None = None
     shifts: tuple[Shift, ...] = ()
+    # Those of `shifts` that began with the first score after a rollback.
+    rollback_shifts: tuple[Shift, ...] = ()
     # Those that it used in its last round.
     experts: tuple[int, ...] = ()
     # The last round in which it set out to contribute, and that round's counts.
@@ -40,20 +42,30 @@ class ClinicHistory(msgspec.Struct, kw_only=True, gc=False):
 
 
 class History(msgspec.Struct, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     rounds: list[RoundSummary] = []
     clinics: dict[str, ClinicHistory] = {}
     # lineage -> the clinics that used it in the last round
     user_counts: dict[int, int] = {}
     # clinic -> the Unix time since which it is not live
     absent_since: dict[str, int] = {}
+    # refusal or failure code -> count, over all epochs
+    problem_counts: dict[str, int] = {}
+    # sequence -> the Unix time of the commit, for the events whose records have no time
+    commit_times: dict[int, float] = {}
     # The remaining fields are derived from the ledger's records up to this sequence.
     sequence: int = 0
     ledger_round: int = 0
+    closed_round: int = 0
     # clinic -> how many of its contributions have been merged
     merged_counts: dict[str, int] = {}
     events: list[Event] = []
+    # A model change and the replacement of a lost head count as rollbacks.
     rollback_round: int | None = None
+
+    def __post_init__(self) -> None:
+        # Version 2 only adds fields.
+        self.format_version = 2
 
     @property
     def last_round(self) -> int:
@@ -67,13 +79,24 @@ class History(msgspec.Struct, kw_only=True):
             and round_number <= self.rollback_round
         )
 
+    def is_score_outdated(self, round_number: int) -> bool:
+        """Whether a later round or a rollback has followed the score of `round_number`."""
+        return round_number < max(self.closed_round, self.last_round) or self.predates_rollback(round_number)
+
+    def list_events(self) -> list[Event]:
+        return [
+            msgspec.structs.replace(event, time=event.time or self.commit_times.get(event.sequence))
+            for event in self.events
+        ]
+
     def compute_metrics(self) -> dict[str, float]:
-        """Return the means of the clinics' last scores, and how many report a shift."""
+        """Return the means of the clinics' last scores since any rollback, and how many report a shift."""
         clinics = self.clinics.values()
-        qualities = [clinic.quality for clinic in clinics if clinic.quality]
+        scored = [clinic for clinic in clinics if not self.predates_rollback(clinic.accuracy_round)]
+        qualities = [clinic.quality for clinic in scored if clinic.quality]
         columns = {name: [getattr(item, name) for item in qualities] for name in Quality.__struct_fields__}
         metrics: dict[str, float] = {"shifted_clinic_count": sum(bool(clinic.shifts) for clinic in clinics)}
-        for name, values in (columns | {"accuracy": [clinic.accuracy for clinic in clinics]}).items():
+        for name, values in (columns | {"accuracy": [clinic.accuracy for clinic in scored]}).items():
             if known := [value for value in values if value is not None]:
                 metrics[f"mean_{name}"] = statistics.fmean(known)
         return metrics
@@ -97,12 +120,20 @@ class History(msgspec.Struct, kw_only=True):
                         self.merged_counts[name] = self.merged_counts.get(name, 0) + 1
                 case records.RoundOpened():
                     self.ledger_round = record.round
+                case records.RoundClosed():
+                    self.closed_round = record.round
                 case _:
-                    if isinstance(record, records.VersionRolledBack) and not record.replaces_lost_head:
+                    if isinstance(record, records.VersionRolledBack | records.ModelReplaced):
                         self.rollback_round = self.ledger_round
                     if description := self._describe_record(record):
-                        event = Event(self.ledger_round, description, time)
-                        self.events = [*self.events[1 - _EVENT_COUNT :], event]
+                        event = Event(self.ledger_round, description, _get_record_time(record), sequence)
+                        self._add_event(event, time)
+
+    def _add_event(self, event: Event, commit_time: float | None) -> None:
+        self.events = [*self.events[1 - _EVENT_COUNT :], event]
+        if commit_time and not event.time:
+            times = [*self.commit_times.items(), (event.sequence, commit_time)]
+            self.commit_times = dict(times[-_EVENT_COUNT:])
 
     def _describe_record(self, record: records.Record) -> str | None:
         match record:
@@ -110,6 +141,10 @@ class History(msgspec.Struct, kw_only=True):
                 return f"Version {record.parent_version} of expert {record.expert} was lost"
             case records.ContributionLost():
                 return f"Contribution {record.contribution_id} was lost"
+            case records.ModelReplaced(release=None):
+                return "Model replaced"
+            case records.VersionRolledBack(replaces_model=True, release=None):
+                return None
             # A rollback has one record for each lineage, and the shared parts have one lineage.
             case records.VersionRolledBack() if record.expert == SHARED:
                 if record.target_round is not None:
@@ -158,12 +193,11 @@ class History(msgspec.Struct, kw_only=True):
         """A clinic that was not measured counts with its last accuracy, so that absences move no mean."""
         for name, outcome in result.clinics.items():
             clinic = self.get_clinic(name)
+            if outcome.shifts is not None:
+                self._set_shifts(clinic, outcome.shifts)
             if outcome.accuracy is not None:
                 clinic.accuracy, clinic.accuracy_round = outcome.accuracy, result.round
                 clinic.comparison, clinic.quality = outcome.comparison, outcome.quality
-            # A round without the clinic's scores does not end a shift.
-            if outcome.accuracy is not None or outcome.shifts or clinic.accuracy is None:
-                clinic.shifts = outcome.shifts
             if outcome.contribution_count:
                 clinic.contribution_round = result.round
                 clinic.contribution_count = outcome.contribution_count
@@ -180,10 +214,29 @@ class History(msgspec.Struct, kw_only=True):
         summary.accuracy_clinic_count = len(accuracies)
         self.append_summaries([summary])
 
+    def _set_shifts(self, clinic: ClinicHistory, shifts: tuple[Shift, ...]) -> None:
+        attributed = set(clinic.rollback_shifts)
+        if self.predates_rollback(clinic.accuracy_round):
+            # The label mix does not depend on the model.
+            attributed |= set(shifts).difference(clinic.shifts, ["label_mix"])
+        clinic.shifts = shifts
+        clinic.rollback_shifts = tuple(shift for shift in shifts if shift in attributed)
+
     def append_summaries(self, summaries: list[RoundSummary]) -> None:
         *earlier, last = (self.rounds + summaries)[-ROUND_COUNT:]
         # The page shows only the last round's notices.
         self.rounds = [*(msgspec.structs.replace(item, notices=[]) for item in earlier), last]
+
+
+def _get_record_time(record: records.Record) -> float | None:
+    match record:
+        case records.EpochStarted():
+            return record.started_at
+        case records.ReleaseCreated():
+            return record.created_at
+        case records.OperatorRecord(time=float() as time):
+            return time
+    return None
 
 
 def load_history(path: Path) -> History:

@@ -5,6 +5,7 @@ Its messages are fields of the calls with which a standby follows the ledger.
 
 import zlib
 from collections.abc import Callable
+from typing import get_type_hints
 
 import msgspec
 import zstandard
@@ -15,21 +16,27 @@ from peermoe.coordinator.dashboard.overview import RoundSummary
 from peermoe.transport.connection import Connection
 
 _UPDATE_DECODER = msgspec.msgpack.Decoder(tuple[list[RoundSummary], dict[str, ClinicHistory], dict[int, int]])
+# The fields of `History` that also change while no round closes. Each is sent when its checksum differs.
+_FIELD_DECODERS = {
+    name: msgspec.msgpack.Decoder(get_type_hints(History)[name])
+    for name in ("absent_since", "problem_counts", "commit_times")
+}
 
 
 class MirrorRequest(msgspec.Struct, frozen=True, array_like=True):
     last_round: int
     # Only in a connection's first request, and likewise in the reply.
     link: DashboardLink | None
-    absence_checksum: int
+    # In the order of `_FIELD_DECODERS`.
+    checksums: list[int]
 
 
 class MirrorReply(msgspec.Struct, frozen=True, array_like=True):
     # The rounds after `last_round`, `clinics` and `user_counts`, compressed by Zstandard; or empty.
     update: bytes
     link: DashboardLink | None
-    # Clinics also leave while no round closes. None if the standby's checksum matches.
-    absent_since: dict[str, int] | None
+    # name -> the encoded value, for the fields whose checksums differ
+    fields: dict[str, bytes]
 
 
 class HistoryMirror:
@@ -45,7 +52,8 @@ class HistoryMirror:
 
     def create_request(self, connection: Connection) -> MirrorRequest:
         link = None if connection in self._links else self.own_link
-        return MirrorRequest(self.history.last_round, link, zlib.crc32(self._encode_absences()))
+        checksums = list(map(zlib.crc32, self._encode_fields().values()))
+        return MirrorRequest(self.history.last_round, link, checksums)
 
     def create_reply(
         self, connection: Connection, request: MirrorRequest, try_spend_bytes: Callable[[int], bool]
@@ -56,23 +64,27 @@ class HistoryMirror:
         if self.history.last_round > request.last_round:
             update = self._encode_update(request.last_round)
             update = update if try_spend_bytes(len(update)) else b""
-        absences = self._encode_absences()
-        if zlib.crc32(absences) != request.absence_checksum and try_spend_bytes(len(absences)):
-            return MirrorReply(update, link, self.history.absent_since)
-        return MirrorReply(update, link, None) if update or link else None
+        fields = {
+            name: content
+            for (name, content), checksum in zip(
+                self._encode_fields().items(), request.checksums, strict=True
+            )
+            if zlib.crc32(content) != checksum and try_spend_bytes(len(content))
+        }
+        return MirrorReply(update, link, fields) if update or link or fields else None
 
     def apply_reply(self, connection: Connection, reply: MirrorReply) -> None:
         self._add_link(connection, reply.link)
-        if reply.absent_since is not None:
-            self.history.absent_since = reply.absent_since
+        for name, content in reply.fields.items():
+            setattr(self.history, name, _FIELD_DECODERS[name].decode(content))
         if reply.update:
             rounds, self.history.clinics, self.history.user_counts = _UPDATE_DECODER.decode(
                 zstandard.decompress(reply.update)
             )
             self.history.append_summaries(rounds)
 
-    def _encode_absences(self) -> bytes:
-        return msgspec.msgpack.encode(self.history.absent_since)
+    def _encode_fields(self) -> dict[str, bytes]:
+        return {name: msgspec.msgpack.encode(getattr(self.history, name)) for name in _FIELD_DECODERS}
 
     def _encode_update(self, after_round: int) -> bytes:
         """Cached, because a request that the allowance defers is tried again after each commit."""

@@ -42,16 +42,19 @@ class ExpertSummary(msgspec.Struct, kw_only=True):
 class Event(msgspec.Struct):
     round: int
     description: str
-    # Unix time. None if this coordinator read the record later.
+    # Unix time. None if neither the record nor a coordinator has kept it.
     time: float | None = None
+    sequence: int = 0
 
 
 class Overview(msgspec.Struct, kw_only=True):
     """GET /v1/overview"""
 
     status: Status
-    # Why training has stopped; empty otherwise.
+    # Why an operator must act; empty otherwise.
     alarm: str
+    # False for an alarm during which rounds may still merge.
+    has_training_stopped: bool
     warnings: list[str]
     # If false, another coordinator may have taken over, and the figures may be ahead of the ledger.
     has_quorum: bool
@@ -60,7 +63,7 @@ class Overview(msgspec.Struct, kw_only=True):
     other_coordinators: list[DashboardLink]
     # Operators' actions, losses and epochs, oldest first.
     events: list[Event]
-    # Whether a rollback has followed the last round's measurement.
+    # Whether a rollback or a model change has followed the last round's measurement.
     is_accuracy_outdated: bool
     releases: ReleaseSummary
     rounds: list[RoundSummary]

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from peermoe.coordinator.dashboard.alarms import (
+    STOP_PREFIX,
     describe_alarm,
     describe_witnesses,
     list_input_warnings,
@@ -36,7 +37,17 @@ _STATIC_FILES: Final = {
     "/dashboard.css": ("dashboard.css", "text/css"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("dashboard", "charts", "clinics", "elements", "failover", "formats", "probe", "releases")
+        for name in (
+            "dashboard",
+            "charts",
+            "clinics",
+            "elements",
+            "failover",
+            "formats",
+            "probe",
+            "releases",
+            "session",
+        )
     },
 }
 # Clinics write their own problem messages, so the page may run and load nothing but these files.
@@ -80,7 +91,7 @@ class Dashboard:
         ]
 
     def add_alarms(self, status: Status, fleet: FleetView) -> None:
-        """Set `fleet.alarm` and `fleet.warnings`."""
+        """Set `fleet.alarm` and `fleet.warnings`, and add the earlier epochs' problems."""
         monitor, reports = self._monitor, self._recorder.update_history()
         absent, hosts = monitor.list_absent_witnesses(), self._history.map_witness_hosts()
         live_reports = (reports.get(clinic.name) for clinic in fleet.clinics if clinic.state == "live")
@@ -95,8 +106,9 @@ class Dashboard:
         fleet.warnings = list_warnings(status, absent, hosts) + list_input_warnings(clinic_reports)
         fleet.warnings += fleet.domain_warnings + fleet.author_warnings
         fleet.warnings += list_shift_warnings(
-            {name: item.shifts for name, item in self._history.clinics.items()}
+            {name: item for name, item in self._history.clinics.items() if name in reports}
         )
+        fleet.problem_counts = self._history.problem_counts
 
     def _extend_absence(self, clinic: ClinicView) -> None:
         """It may have begun before this coordinator's epoch."""
@@ -104,9 +116,9 @@ class Dashboard:
             clinic.absent_s = max(clinic.absent_s, float(int(time.time()) - start))
 
     def _describe_release(self, clinic: ClinicView) -> ClinicRelease:
-        history = self._history.clinics.get(clinic.name)
-        is_current = history and not self._history.predates_rollback(history.accuracy_round)
-        return describe_clinic_release(clinic, history.comparison if history and is_current else None)
+        history = self._history.clinics.get(clinic.name) or ClinicHistory()
+        is_outdated = self._history.is_score_outdated(history.accuracy_round or 0)
+        return describe_clinic_release(clinic, history.comparison, history.accuracy_round, is_outdated)
 
     async def _build_overview(self) -> Overview:
         monitor, history = self._monitor, self._history
@@ -121,12 +133,13 @@ class Dashboard:
         return Overview(
             status=status,
             alarm=fleet.alarm,
+            has_training_stopped=fleet.alarm.startswith(STOP_PREFIX),
             warnings=fleet.warnings,
             has_quorum=self._service.is_committing()
             and 2 * len(monitor.list_absent_witnesses()) < status.witness_count,
             has_taken_over=self._service.ledger.has_followed,
             other_coordinators=self._mirror.list_links(),
-            events=history.events,
+            events=history.list_events(),
             is_accuracy_outdated=any(history.predates_rollback(last.round) for last in history.rounds[-1:]),
             releases=summarise_releases([self._describe_release(c) for c in clinics if c.promoted_release]),
             rounds=history.rounds,
@@ -148,7 +161,7 @@ class Dashboard:
         message, has_stopped = str(error), error.code != "standby" and not isinstance(error, NoTokensError)
         if has_stopped and (absent := self._monitor.list_absent_witnesses()):
             hosts = describe_witnesses(absent, self._history.map_witness_hosts())
-            message = f"Training has stopped: {error}. Start or reconnect {hosts}."
+            message = f"{STOP_PREFIX}: {error}. Start or reconnect {hosts}."
         links = self._mirror.list_links()
         return create_json_response(
             {"error": error.code, "message": message, "other_coordinators": links}, 503
@@ -164,6 +177,7 @@ class Dashboard:
             cohort.user_count = cohort.user_count or self._history.user_counts.get(cohort.lineage, 0)
         fields = msgspec.structs.asdict(history)
         del fields["comparison"], fields["experts"], fields["quality"], fields["shifts"]
+        del fields["rollback_shifts"]
         health: Health | None = fields.pop("health")
         exported_at = health.exported_at if health else None
         details = ClinicDetails(

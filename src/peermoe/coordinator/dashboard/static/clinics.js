@@ -2,7 +2,7 @@
 
 import { createElement, formatMessage, getElement, updateChildren } from "./elements.js";
 import { formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
-import { createComparison, describeRelease } from "./releases.js";
+import { createComparison, createComparisonRound, describeRelease } from "./releases.js";
 
 const INITIAL_ROW_LIMIT = 8;
 const DOCTOR = "Run `peermoe doctor` at the clinic";
@@ -131,9 +131,10 @@ export function renderDetails(details) {
       Release: describeRelease(details.release),
       "Accuracy, approved → newest": createComparison(details.release.accuracy),
       "Under-triage, approved → newest": createComparison(details.release.under_triage),
+      Comparison: createComparisonRound(details.release),
     }),
     Accuracy: formatOptional(details.accuracy, (value) =>
-      `${formatPercent(value)} in round ${details.accuracy_round}${details.is_accuracy_outdated ? "; outdated by the rollback" : ""}`),
+      `${formatPercent(value)} in round ${details.accuracy_round}${details.is_accuracy_outdated ? "; outdated by the rollback or model change" : ""}`),
     Contributions: formatOptional(details.contribution_round, (round) =>
       `${details.included_count} of ${details.contribution_count} merged in round ${round}; ${formatCount(details.total_included_count)} in all`),
     Notes: formatOptional(details.note_count, formatCount),

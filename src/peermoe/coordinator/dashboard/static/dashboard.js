@@ -6,10 +6,12 @@ import { createElement, formatMessage, getElement, updateChildren } from "./elem
 import { probeStandbys, setFailoverMode } from "./failover.js";
 import { formatBytes, formatCount, formatOptional, formatPercent, formatSeconds, formatState } from "./formats.js";
 import { renderReleases } from "./releases.js";
+import { getToken, setToken, signOut } from "./session.js";
 
 const POLL_INTERVAL_MS = 1000;
 const STALE_AFTER_MS = 2800;
 const REQUEST_TIMEOUT_MS = 10000;
+const REFUSALS = { 401: "This token is unknown or revoked.", 403: "This token lacks the scope monitor." };
 
 let overview = null;
 let selectedName = null;
@@ -52,7 +54,7 @@ function renderTiles({ status, rounds, has_quorum, is_accuracy_outdated }) {
     createTile(
       is_accuracy_outdated ? "Accuracy · outdated" : "Accuracy · latest model",
       formatOptional(last?.accuracy, formatPercent),
-      is_accuracy_outdated ? `measured in round ${last.round}, before the rollback`
+      is_accuracy_outdated ? `measured in round ${last.round}, before the rollback or model change`
         : last ? `mean of ${formatCount(last.accuracy_clinic_count)} clinics; ${formatCount(last.measured_clinic_count)} measured this round` : "",
       is_accuracy_outdated ? "outdated" : "",
     ),
@@ -112,7 +114,7 @@ function renderNotices({ rounds, under_replicated, problem_counts }) {
   const lists = {
     "Fewer than two holders": under_replicated,
     "Deferred or clipped in the last round": rounds.at(-1)?.notices ?? [],
-    "Refusals and failures since the start": Object.entries(problem_counts).map(
+    "Refusals and failures so far": Object.entries(problem_counts).map(
       ([code, count]) => `${code}: ${formatCount(count)}`),
   };
   updateChildren(
@@ -167,16 +169,8 @@ function showConnection(label, className, message, isStale = className !== "good
   if (isStale) showDetailsProblem(message || "This page is out of date.");
 }
 
-// A browser never sends the fragment to a server. It is removed so that it stays out of copied links.
-function takeFragmentToken() {
-  const match = /^#token=(.+)/.exec(location.hash);
-  if (!match) return;
-  sessionStorage.setItem("token", match[1]);
-  history.replaceState(null, "", location.pathname);
-}
-
 async function fetchJson(path) {
-  const token = sessionStorage.getItem("token");
+  const token = getToken();
   const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -208,8 +202,9 @@ function restartStaleTimer() {
 }
 
 async function refreshPage() {
-  takeFragmentToken();
-  const token = sessionStorage.getItem("token");
+  const token = getToken();
+  // Signing out needs no answer from the coordinator.
+  getElement("sign-out").hidden = !token || !getElement("login").hidden;
   let response, content;
   try {
     [response, content] = await fetchJson("v1/overview");
@@ -219,13 +214,15 @@ async function refreshPage() {
     return showOutage("offline", "The coordinator does not answer. This page is out of date.");
   }
   restartStaleTimer();
-  const isRefused = [401, 403].includes(response.status);
+  const isRefused = response.status in REFUSALS;
   getElement("login").hidden = !isRefused;
   getElement("sign-out").hidden = isRefused || !token;
   if (isRefused) {
     getElement("details").close();
     getElement("fleet").hidden = true;
-    return showConnection("token required", "warning", token ? "The coordinator refused this token. It needs the scope monitor." : "");
+    getElement("position").textContent = "";
+    setFailoverMode("active");
+    return showConnection("token required", "warning", token ? REFUSALS[response.status] : "");
   }
   const mode = content.has_quorum ? "active" : content.error === "standby" ? "standby" : "unavailable";
   setFailoverMode(mode, content.other_coordinators);
@@ -235,7 +232,7 @@ async function refreshPage() {
   overview = { ...content, experts: content.experts.length ? content.experts : (overview?.experts ?? []) };
   const { epoch, sequence } = overview.status;
   getElement("position").textContent = `epoch ${epoch} · ledger sequence ${formatCount(sequence)}${overview.has_quorum ? "" : " · unconfirmed"}`;
-  if (overview.alarm) showConnection("training stopped", "bad", overview.alarm, false);
+  if (overview.alarm) showConnection(overview.has_training_stopped ? "training stopped" : "action required", "bad", overview.alarm, false);
   else if (overview.warnings.length) showConnection("degraded", "warning", "", false);
   else showConnection("connected", "good", "");
   getElement("fleet").hidden = false;
@@ -281,13 +278,11 @@ getElement("banners").addEventListener("click", ({ target }) => {
   sessionStorage.setItem("dismissedEpoch", overview.status.epoch);
   renderBanners(overview);
 });
-getElement("sign-out").addEventListener("click", () => {
-  sessionStorage.clear();
-  location.reload();
-});
+getElement("sign-out").addEventListener("click", signOut);
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", getElement("token").value.trim());
+  setToken(getElement("token").value.trim());
+  event.target.reset();
   refreshPage();
 });
 pollOverview();

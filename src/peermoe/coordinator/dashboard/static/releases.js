@@ -15,11 +15,21 @@ export function createComparison(pair) {
   return createElement("span", {}, rates, ...(pair.is_worse ? [" ", createElement("span", { class: "badge bad" }, "worse")] : []));
 }
 
+export function createComparisonRound({ comparison_round, is_outdated }) {
+  if (comparison_round === null) return createElement("span", { class: "muted" }, "not compared yet");
+  const badge = is_outdated ? [" ", createElement("span", { class: "badge warning" }, "outdated")] : [];
+  return createElement("span", {}, `round ${comparison_round}`, ...badge);
+}
+
 export function renderReleases({ releases }) {
   getElement("releases").hidden = !releases.clinics.length;
   const counts = Object.entries(releases.serving_counts).map(([name, count]) => `${formatCount(count)} on ${name}`);
   if (releases.pending_count) counts.push(`${formatCount(releases.pending_count)} not on their promoted release`);
-  counts.push(`the newest model is worse at ${formatCount(releases.worse_count)}`);
+  if (releases.compared_count) {
+    counts.push(`the newest model is worse at ${formatCount(releases.worse_count)} of ${formatCount(releases.compared_count)} compared`);
+  }
+  if (releases.outdated_count) counts.push(`${formatCount(releases.outdated_count)} with an outdated comparison`);
+  if (releases.uncompared_count) counts.push(`${formatCount(releases.uncompared_count)} not compared yet`);
   getElement("release-counts").textContent = counts.join("; ");
   const rows = releases.clinics.map((clinic) => {
     const cells = [
@@ -27,6 +37,7 @@ export function renderReleases({ releases }) {
       describeRelease(clinic),
       createComparison(clinic.accuracy),
       createComparison(clinic.under_triage),
+      createComparisonRound(clinic),
     ];
     return createElement("tr", { "data-key": clinic.name }, ...cells.map((cell) => createElement("td", {}, cell)));
   });
