@@ -25,7 +25,7 @@ _FAULT_NAMES = (
 )
 _CHECK_INTERVAL_S = 0.1
 # From the failure of a domain until the others have merged what they have trained since.
-_MAX_STALL_S = 90.0
+_MAX_STALL_S, _DETECTION_S = 90.0, 5.0
 
 
 class LayoutSchedule(SystemSchedule):
@@ -45,7 +45,7 @@ class LayoutSchedule(SystemSchedule):
             )
 
     def run_layout_faults(self):
-        names = ["stop_domain", "stop_domain", *self.random.sample(_FAULT_NAMES, 2)]
+        names = ["stop_domain", "pause_domains_in_turn", *self.random.sample(_FAULT_NAMES, 2)]
         names += ["open_domain"] * (self.layout == "growing")
         for _ in range(2):
             self.run_faults(names, started_at=self.world.now)
@@ -80,6 +80,19 @@ class LayoutSchedule(SystemSchedule):
                 node.start_process(node.stop_process(self.random.choice((0, 3))), duration_s)
         return f"{[node.name for node in nodes]} for {duration_s:.2f} s"
 
+    def pause_domains_in_turn(self):
+        """The first one resumes first, with uploads whose authors have failed since."""
+        self.wait_for_step("put_blobs")
+        paused = []
+        for duration_s in (self.random.uniform(3, 6), self.random.uniform(8, 12)):
+            self._active_clinic = None
+            for node in self._choose_domain():
+                node.process.pause(duration_s)
+                paused.append(node.name)
+            self.advance_time(self.random.uniform(0, 0.8))
+        self.advance_time(self.random.uniform(0, 12))
+        return paused
+
     def cut_off_domain(self):
         """It still reaches the coordinators."""
         names, duration_s = [node.name for node in self._choose_domain()], self._draw_outage_s()
@@ -95,12 +108,15 @@ class LayoutSchedule(SystemSchedule):
     def open_domain(self):
         """The west's first inbound node starts while the south's are away."""
         node = self.clinics["clinic-2"]
+        deadline = self.world.now + 5
+        while not node.config.listen_address and not self.oracle.pending and self.world.now < deadline:
+            self.advance_time(0.01)
         if node.config.listen_address or not self.oracle.pending:
             return None
         for name in ("clinic-1", "clinic-4"):
-            self.clinics[name].process.pause(self.random.uniform(5, 20))
+            self.clinics[name].process.pause(self.random.uniform(8, 20))
         node.config = replace(node.config, listen_address=f"{node.name}:1")
-        node.start_process(node.stop_process())
+        node.start_process(node.stop_process(), self.random.uniform(0, 6))
         return node.name
 
     def advance_time(self, duration_s):
@@ -136,8 +152,9 @@ class LayoutSchedule(SystemSchedule):
             for node in nodes:
                 node.process.pause(_MAX_STALL_S)
         self.trace.append(f"{self.world.now:.3f} s, sequence {first_sequence}: {names} away, {is_cut_off=}")
-        # The contributions that were saved before may account for one merge of each lineage.
-        min_count = self.oracle.counts["merged_contributions"] + 4 * len(self.clinics)
+        self.advance_time(_DETECTION_S)
+        # Earlier saves do not count. Cohorts of three with an absent member slow the others down.
+        min_count = self.oracle.counts["merged_contributions"] + len(self.oracle.pending) + len(self.clinics)
         while self.oracle.counts["merged_contributions"] < min_count:
             assert self.world.now < deadline, "liveness: training has stopped while one domain is away"
             self.advance_time(0.5)

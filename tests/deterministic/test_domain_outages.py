@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
+from peermoe.masking.shares import order_key_holders
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.journalled_bugs import LAYOUT_BUGS
+from tests.deterministic.layout_schedule import LAYOUTS, run_layout_schedule
 from tests.deterministic.test_failure_domains import DOMAINS, get_view
 from tests.deterministic.test_schedules import run_schedules
 
@@ -97,3 +99,15 @@ def test_first_layout_schedules_keep_the_promises():
 @pytest.mark.parametrize("name", LAYOUT_BUGS)
 def test_layout_bug_can_still_be_put_back(name):
     LAYOUT_BUGS[name].compile_function()
+
+
+@pytest.mark.exhaustive
+def test_layout_schedules_detect_two_shares_in_the_only_available_domain(monkeypatch):
+    def order_with_fallback(names, domains):
+        return ordered if len(ordered := order_key_holders(names, domains)) >= 2 else list(names)
+
+    for module in ("coordinator.core.placement", "clinic.core.author"):
+        monkeypatch.setattr(f"peermoe.{module}.order_key_holders", order_with_fallback)
+    with pytest.raises(AssertionError, match=r"P5: the domain . has had two key shares"):
+        for seed in range(list(LAYOUTS).index("two"), 100, len(LAYOUTS)):
+            run_layout_schedule(seed)

@@ -76,8 +76,6 @@ class CoordinatorLink:
         self._declared: set[Hashable] = set()
         # The next `Declare` of it needs no spare tokens.
         self._forced_declaration: Declaration | None = None
-        # Of the bucket, since that one was admitted.
-        self._lowest_level = -math.inf
         self._queue: list[ClinicMessage] = []
         self._flush_due_at, self._flushed_at = math.inf, -math.inf
         self._started_at = self._loop.time()
@@ -176,7 +174,7 @@ class CoordinatorLink:
         waiting_count = len(self._optional_messages.keys() - self._declared - {declaration})
         missing_bytes = waiting_count * _DECLARATION_BYTES - limiter.count_spare_tokens()
         if missing_bytes <= STALL_S * limiter.refill_rate:
-            self._lowest_level = math.inf
+            limiter.lowest_level = math.inf
         else:
             if self._take_delta_turn():
                 self._forced_declaration = declaration
@@ -219,9 +217,10 @@ class CoordinatorLink:
 
     def _take_delta_turn(self) -> bool:
         """A low bucket admits a delta once it has regained the cost of two, so it still recovers."""
-        level = self.dialer.limiter.count_tokens(Priority.CONTROL)
-        is_due = level >= self._lowest_level + 2 * _DECLARATION_BYTES
-        self._lowest_level = level if is_due else min(level, self._lowest_level)
+        limiter = self.dialer.limiter
+        level = limiter.count_tokens(Priority.CONTROL)
+        if is_due := level >= limiter.lowest_level + 2 * _DECLARATION_BYTES:
+            limiter.lowest_level = level
         return is_due
 
     def _pay_for_message(self, connection: Connection, message: ClinicMessage) -> bool:

@@ -74,6 +74,8 @@ class ByteLimiter:
 
     def __init__(self, allowance: Allowance, *, is_clinic: bool, certificate_age_s: float = math.inf) -> None:
         self.is_clinic = is_clinic
+        # The minimum of a clinic's `count_tokens(Priority.CONTROL)` since this was last assigned.
+        self.lowest_level = -math.inf
         self._loop = asyncio.get_running_loop()
         self._level = self._round_level = self._round_capacity = 0.0
         self._clinic_count = self._coordinator_count = 1
@@ -336,6 +338,7 @@ class ByteLimiter:
         if not self.is_clinic:
             return
         now = self._loop.time()
+        self.lowest_level = min(self.lowest_level, self._level + self._round_level)
         byte_count, self._refilled_at = self._count_refill(self._refilled_at, now), now
         self._level = max(self._level, min(self._level + byte_count, self._capacity))
 
