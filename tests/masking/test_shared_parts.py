@@ -153,3 +153,16 @@ def test_a_clinic_refuses_repeated_unmasking_keys():
     key = Unmasker(KeyPair(os.urandom(32)), 1).public_key
     with pytest.raises(ValueError, match="3 distinct unmasking keys"):
         mask_values(np.zeros(4, np.uint32), ROUND, [key] * 3, os.urandom)
+
+
+def test_an_unmasker_cannot_confirm_a_guessed_update():
+    """It would mask its guess, and compare the content of the two envelopes."""
+    key_pair, values = KeyPair(os.urandom(32)), MaskedRound().values[0]
+    keys = [key_pair.public_key, KeyPair(os.urandom(32)).public_key]
+    unmasker = Unmasker(key_pair, len(values))
+
+    def read_seeds():
+        content = b"".join(unmasker._open_envelope(mask_values(values, ROUND, keys, os.urandom)[1][0], ROUND))
+        return set(np.frombuffer(content, f"S{aggregation.SEED_BYTES}"))
+
+    assert not read_seeds() & read_seeds()

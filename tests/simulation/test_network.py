@@ -15,6 +15,7 @@ from benchmarks.quality.federated import create_network, create_shared_predictor
 from benchmarks.quality.hourly import run_changed_practice
 from benchmarks.quality.metrics import score_clinics
 from peermoe.blobs import update_codec
+from peermoe.masking import shared_parts
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.matching.protocol import Move, Split
 from peermoe.model.builtin import create_aggregator, create_spec, score_local_only
@@ -263,6 +264,7 @@ def test_the_simulator_agrees_with_the_real_cluster(dataset, monkeypatch):
     directory = Path(__file__).with_name("fixed_noise")
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
     monkeypatch.setattr(update_codec, "scale_randomly", update_codec.scale_randomly)
+    monkeypatch.setattr(shared_parts, "derive_dither_seeds", shared_parts.derive_dither_seeds)
     runpy.run_path(str(directory / "sitecustomize.py"))
     # Until the third round, the two differ only by rounding, which the random masks dither. That changes
     # the route of a few percent of the notes, and with it a small clinic's accuracy by several points.

@@ -70,8 +70,9 @@ def mask_values(
             f"expected 2 or {UNMASKER_COUNT} distinct unmasking keys, found {len(set(unmasking_keys))}"
         )
     seeds = [get_random_bytes(SEED_BYTES) for _ in range(SHARE_COUNT)]
-    dither_seeds = derive_dither_seeds(values, round_number)
-    key_pair, context = KeyPair(get_random_bytes(KEY_BYTES)), _get_context(round_number)
+    private_key = get_random_bytes(KEY_BYTES)
+    dither_seeds = derive_dither_seeds(values, round_number, private_key)
+    key_pair, context = KeyPair(private_key), _get_context(round_number)
     envelopes = []
     for index, unmasking_key in enumerate(unmasking_keys):
         content = b"".join(seeds[share] + dither_seeds[share] for share in list_seed_indices(index))

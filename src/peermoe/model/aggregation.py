@@ -143,12 +143,12 @@ def add_terms(sizes: Sequence[int], multipliers: Residues, vectors: Iterable[Res
     return total
 
 
-def derive_dither_seeds(values: Residues, round_number: int) -> list[bytes]:
-    """Return an update's seed for each share. Only a party that knows all of `values` can compute them.
+def derive_dither_seeds(values: Residues, round_number: int, secret: bytes = b"") -> list[bytes]:
+    """Return an update's seed for each share.
 
-    Random seeds would make two trainings on the same notes differ.
+    Without a `secret` a seed confirms a guess of `values`, so only a simulation, which must repeat, omits it.
     """
-    hasher = blake3(values.tobytes(), derive_key_context=f"peermoe dither 1 {round_number}")
+    hasher = blake3(secret + values.tobytes(), derive_key_context=f"peermoe dither 1 {round_number}")
     return [hasher.digest(SEED_BYTES, seek=share * SEED_BYTES) for share in range(SHARE_COUNT)]
 
 
@@ -190,7 +190,7 @@ def decode_sums(layout: Layout, plan: SumPlan, total: Residues) -> dict[str, Vec
 def aggregate_updates(
     aggregator: SharedAggregator, round_number: int, shared: Tensors, updates: Sequence[SharedUpdate]
 ) -> Tensors:
-    """Return the shared weights that a network computes from `updates`, bit for bit, but without masks."""
+    """Return the shared weights that a network computes from `updates`, with a dither without secrets."""
     layout = Layout(aggregator.get_update_shapes(shared))
     quantised = []
     for update in updates:

@@ -8,6 +8,8 @@ from pathlib import Path
 from peermoe.clinic.shared_updates import SharedUpdates
 
 runpy.run_path(str(Path(__file__).parents[1] / "frame_capture" / "sitecustomize.py"))
+# The test recomputes each sum, with its dither.
+runpy.run_path(str(Path(__file__).parents[2] / "simulation" / "fixed_noise" / "sitecustomize.py"))
 _offer_update = SharedUpdates.offer_update
 
 
