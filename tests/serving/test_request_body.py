@@ -13,13 +13,16 @@ from peermoe.serving.api import PredictionApi
 from peermoe.serving.bundle import Bundle
 
 
-def decode_notes(content):
-    predictor = mock.AsyncMock()
+def create_api(predictor):
     spec = registry.create_spec("builtin", "12")
-    api = PredictionApi(
+    return PredictionApi(
         lambda _: spec, predictor, mock.AsyncMock(return_value=Bundle(spec, {}, None, {}, ()))
     )
-    asyncio.run(api._predict_content(None, content))
+
+
+def decode_notes(content):
+    predictor = mock.AsyncMock()
+    asyncio.run(create_api(predictor)._predict_content(None, content))
     return predictor.predict_texts.call_args.args[0]
 
 
@@ -41,3 +44,23 @@ def test_commas_in_notes_and_lists_under_other_keys_do_not_count():
     text = 'a,",[' * 10_000 + "\\"
     body = {"records": [{"text": text, "allergies": [0] * 50_000}] * 20}
     assert decode_notes(bytearray(json.dumps(body).encode())) == [text] * 20
+
+
+@pytest.mark.parametrize(("note_count", "expected_count"), [(100_000, 1), (1000, 8)])
+async def test_small_bodies_with_many_notes_are_answered_one_at_a_time(note_count, expected_count):
+    active_counts, active_count = [], 0
+
+    async def predict_texts(*_):
+        nonlocal active_count
+        active_counts.append(active_count := active_count + 1)
+        await asyncio.sleep(0)
+        active_count -= 1
+
+    def create_request():
+        content = mock.Mock(readany=mock.AsyncMock(side_effect=[body, b"", b""]))
+        return mock.Mock(headers={}, content_length=len(body), content=content)
+
+    body = json.dumps({"texts": ["cough"] * note_count}).encode()
+    api = create_api(mock.Mock(predict_texts=predict_texts))
+    await asyncio.gather(*(api._predict_request(create_request()) for _ in range(8)))
+    assert (len(active_counts), max(active_counts)) == (8, expected_count)

@@ -19,6 +19,7 @@ from peermoe.clinic.stale import StaleBundles
 from peermoe.clinic.token_api import TokenRevocations
 from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
+from peermoe.http_api.body_budget import BodyBudget
 from peermoe.http_api.content import create_json_response, decode_query, read_body
 from peermoe.http_api.operations import BINARY, Operation
 from peermoe.http_api.server import ApiServer
@@ -35,6 +36,8 @@ from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import ServedVersion
 
 _LEAVE_TIMEOUT_S = 600.0
+# Decoding takes about three times as much.
+_MAX_CONCURRENT_DELTA_BYTES = 64 << 20
 
 
 class _ReadQuery(msgspec.Struct):
@@ -78,6 +81,7 @@ class ClinicApi:
         self._node = node
         self._loop = asyncio.get_running_loop()
         self._has_new_model = False
+        self._delta_budget = BodyBudget(_MAX_CONCURRENT_DELTA_BYTES)
         self._predictor, stale = Predictor(node.context.environment), StaleBundles(node)
         prediction = PredictionApi(
             self._get_spec, self._predictor, self._select_bundle, node.config.notes, stale.select_bundle
@@ -246,13 +250,21 @@ class ClinicApi:
         if context.genesis.model.privacy:
             raise RefusalError("bad_request", "a network with differential privacy takes no contributions")
         query = decode_query(request, _ContributionQuery)
-        body = await read_body(request, compute_max_delta_bytes(context.genesis))
-        tensors = await context.worker.run_sized(len(body), decode_delta, body)
+        max_bytes = compute_max_delta_bytes(context.genesis)
+        async with self._delta_budget.reserve_bytes(min(request.content_length or max_bytes, max_bytes)):
+            return await self._save_delta(request, context, expert, query)
+
+    async def _save_delta(
+        self, request: web.Request, context: ClinicContext, expert: int, query: _ContributionQuery
+    ) -> web.Response:
+        size = len(body := await read_body(request, compute_max_delta_bytes(context.genesis)))
+        tensors = await context.worker.run_sized(size, decode_delta, body)
+        del body
         declaration = Declaration(
             expert, query.base_version, query.base_digest, "", query.example_count, True
         )
         try:
-            data = await context.worker.run_sized(len(body), encode_delta, context.codec, tensors)
+            data = await context.worker.run_sized(size, encode_delta, context.codec, tensors)
         except RefusalError:
             # A base that this clinic does not know may be that of a model that it does not know either.
             is_known_base = query.base_version <= self._node.model.list_known_versions().get(expert, 0)

@@ -42,6 +42,8 @@ from peermoe.runtime.tasks import Signal
 logger = logging.getLogger(__name__)
 
 _MAX_SUBMISSION_COUNT = 256
+# Of the API deltas that wait to be saved. Each stays in memory, also after its 503.
+_MAX_EXTERNAL_BYTES = 128 << 20
 # A request is answered with 503 once neither its upload nor its commit has progressed for this long.
 _REQUEST_TIMEOUT_S = 8.0
 
@@ -89,9 +91,11 @@ class Author:
         for submission in self.core.submissions:
             if submission.pin == pin and submission.declaration.base_digest == declaration.base_digest:
                 return submission
-        if len(self._blobs) >= _MAX_SUBMISSION_COUNT:
+        if len(self._blobs) >= _MAX_SUBMISSION_COUNT or (
+            declaration.is_external and self._count_external_bytes() >= _MAX_EXTERNAL_BYTES
+        ):
             raise RefusalError(
-                "peers_unreachable", f"{_MAX_SUBMISSION_COUNT} contributions are already waiting to be saved"
+                "peers_unreachable", f"{len(self._blobs)} contributions are already waiting to be saved"
             )
         context, size = self._context, len(data)
         unmasked = context.codec.read_contribution(data) if context.genesis.is_masked else None
@@ -184,6 +188,10 @@ class Author:
             self._tick_at = due_at
             self._loop.call_at(due_at, self._handle_tick, due_at)
         self._changed.notify_waiters()
+
+    def _count_external_bytes(self) -> int:
+        blobs = self._blobs.items()
+        return sum(blob.offer.transfer.size for item, blob in blobs if item.declaration.is_external)
 
     def _handle_tick(self, due_at: float) -> None:
         if due_at == self._tick_at:

@@ -47,8 +47,8 @@ _MAX_TEXTS = 100_000
 # Of `texts`, `records` and `min_versions` together.
 _MAX_ELEMENT_COUNT = 2 * _MAX_TEXTS
 _MAX_RECORD_BYTES = 4 << 20
-# Larger requests are read one at a time, which bounds their memory.
-_MAX_CONCURRENT_BODY_BYTES = 2 << 20
+# Larger requests are handled one at a time, which bounds their memory. A note's answer takes about 300 bytes.
+_MAX_CONCURRENT_BODY_BYTES, _MAX_CONCURRENT_ELEMENT_COUNT = 2 << 20, 10_000
 # Other large requests wait while such a body arrives.
 _LARGE_BODY_TIMEOUT_S = 60.0
 _RECORD_BATCH_BYTES = 8 << 10
@@ -189,7 +189,8 @@ class PredictionApi:
 
     async def _predict_request(self, request: web.Request) -> list[bytes]:
         content = bytearray()
-        if await extend_body(request, content, _MAX_PREDICT_BYTES, _MAX_CONCURRENT_BODY_BYTES):
+        is_complete = await extend_body(request, content, _MAX_PREDICT_BYTES, _MAX_CONCURRENT_BODY_BYTES)
+        if is_complete and not exceeds_element_count(content, _MAX_CONCURRENT_ELEMENT_COUNT):
             return await self._predict_content(request, content)
         async with self._large_request_lock:
             try:
