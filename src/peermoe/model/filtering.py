@@ -47,6 +47,8 @@ class FilteredTrainer:
         self._trainer, self._note_filter = trainer, note_filter
         # The last training notes, each with its filtered form.
         self._filtered_notes: dict[Note, Note] = {}
+        # All notes, as of the last full-size sample.
+        self._sampled_texts: Sequence[Note] = ()
 
     def _filter_training_notes(self, notes: Sequence[Note], on_progress: ProgressCallback) -> list[Note]:
         previous, current, results = self._filtered_notes, dict[Note, Note](), list[Note]()
@@ -82,6 +84,10 @@ class FilteredTrainer:
         sample = draw_sample(texts, label_indices, trainer.batch_length, rotation, part_count, on_progress)
         sample = replace(sample, texts=self._filter_training_notes(sample.texts, on_progress))
         notes = trainer.prepare_sample(sample, on_progress)
+        if not is_urgent and texts is not self._sampled_texts:
+            # An earlier sample may have a note that has since been deleted.
+            trainer.discard_earlier_samples()
+            self._sampled_texts = texts
         return PreparedNotes(
             partial(trainer.adopt_sample, notes), partial(trainer.precompute_round, notes), sample.is_complete
         )

@@ -56,6 +56,9 @@ class SamplingTrainer(ABC):
     def prepare_sample(self, sample: NoteSample, on_progress: ProgressCallback) -> Any:
         """Runs concurrently with every other method, and changes none of their results."""
 
+    def discard_earlier_samples(self) -> None:  # noqa: B027
+        """Delete what is stored of the notes outside the last prepared sample."""
+
     @abstractmethod
     def precompute_round(
         self, notes: Any, round_number: int, shared: Tensors, load_expert: ExpertLoader

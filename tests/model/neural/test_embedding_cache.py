@@ -1,8 +1,13 @@
 import pytest
 
+from peermoe.columns.note_filter import ImplicitCells, NoteFilter
+from peermoe.model import registry, sampling
+from peermoe.model.filtering import FilteredTrainer
 from peermoe.model.neural import embedding_cache
 from peermoe.model.neural.embedding_cache import EmbeddingCache
 from peermoe.model.neural.embeddings import Embedder
+from peermoe.model.neural.trainer import NeuralTrainer
+from peermoe.text.vocabulary import Vocabulary
 from tests.model.neural.test_model import CountingEncoder
 
 TEXTS = ["x" * length for length in range(1, 41)]
@@ -58,3 +63,25 @@ def test_deleted_notes_leave_the_disk(tmp_path, kept_count):
     embedder.embed_notes(TEXTS[:kept_count])
     assert len(read_segments(tmp_path)) == kept_count * record_bytes
     assert list_encoded_texts(tmp_path, TEXTS[:10]) == TEXTS[kept_count:10]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_note_that_a_large_site_deletes_leaves_the_disk(tmp_path, monkeypatch, restarts):
+    monkeypatch.setattr(embedding_cache, "_MAX_SEGMENT_COUNT", 100)
+    monkeypatch.setattr(sampling, "_MIN_PART_LENGTH", 1)
+    spec, encoder = registry.create_spec("neural", "12", 400_000), CountingEncoder()
+
+    def create_trainer():
+        trainer = NeuralTrainer(spec, "a", Embedder(encoder, "", 4, lambda: EmbeddingCache(tmp_path, 8)))
+        trainer.batch_length = 2
+        return FilteredTrainer(trainer, NoteFilter(Vocabulary(), (), False, ImplicitCells.NONE), spec)
+
+    trainer, texts = create_trainer(), [" ".join(count * ["cough"]) for count in range(1, 41)]
+    for rotation in 2 * list(range(5)):
+        assert not trainer.prepare_notes(texts, [0, 1] * 20, rotation).is_complete
+    # A rotation keeps the earlier samples.
+    assert len(set(encoder.texts)) == len(encoder.texts)
+    deleted, remaining = texts[-2:], texts[:-2]
+    assert list_encoded_texts(tmp_path, deleted) == []
+    (create_trainer() if restarts else trainer).prepare_notes(remaining, [0, 1] * 19, 5)
+    assert list_encoded_texts(tmp_path, deleted) == deleted

@@ -75,5 +75,10 @@ class Embedder:
         self._keys, self._rows = keys, dict(zip(map(keys.__getitem__, texts), embeddings, strict=True))
         return embeddings
 
+    def discard_other_notes(self) -> None:
+        """Keep only the last training notes on disk."""
+        if self._rows and (cache := self._open_cache()):
+            cache.retain_keys(self._rows)
+
     def _stack_rows(self, rows: Sequence[Embeddings]) -> Embeddings:
         return np.array(rows, np.float16).reshape(len(rows), self._dimension)

@@ -100,6 +100,9 @@ class NeuralTrainer(BuiltinTrainer):
             self._logit_cache,
         )
 
+    def discard_earlier_samples(self) -> None:
+        self._embedder.discard_other_notes()
+
     def precompute_round(
         self, notes: Notes, round_number: int, shared: Tensors, load_expert: ExpertLoader
     ) -> Iterator[None]:
