@@ -15,3 +15,13 @@ def test_configuration_may_have_a_byte_order_mark(tmp_path, encoding):
     path = tmp_path / "clinic.toml"
     path.write_text(CONFIG, encoding, newline="\r\n")
     assert load_node_config(path).state_directory == tmp_path / "état"
+
+
+def test_paths_inside_factories_and_sqlite_urls_start_at_the_configurations_directory(tmp_path):
+    factories = 'model_factory = "a.py:create"\nother_model_factories = ["b.py:create", "package:create"]\n'
+    notes = 'notes = { sql_url = "sqlite:///visits.db", sql_query = "SELECT 1" }\n'
+    (path := tmp_path / "clinic.toml").write_text(CONFIG + factories + notes)
+    config = load_node_config(path)
+    assert config.model_factory == f"{tmp_path}/a.py:create"
+    assert config.other_model_factories == (f"{tmp_path}/b.py:create", "package:create")
+    assert config.notes.sql_url == f"sqlite:///{tmp_path}/visits.db"

@@ -1,7 +1,8 @@
 """Node configuration files (TOML). Relative paths are resolved against the file's directory."""
 
+import re
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal, TypeVar, cast
 
 import msgspec
 from msgspec import Meta
@@ -181,6 +182,27 @@ class ClinicConfig(NodeConfig, frozen=True, kw_only=True):
 ConfigT = TypeVar("ConfigT", bound=NodeConfig)
 
 
+def resolve_factory(model: str, base_directory: Path) -> str:
+    """Make a `file.py:function` absolute, so that a node finds it from any working directory."""
+    source, _, function = model.rpartition(":")
+    return f"{(base_directory / source).resolve()}:{function}" if source.endswith(".py") else model
+
+
+def _resolve_embedded_paths(config: ClinicConfig, directory: Path) -> ClinicConfig:
+    """Like any other path, one inside a factory's name or an SQLite URL starts at `directory`."""
+    notes = config.notes
+    if notes.sql_url and (match := re.fullmatch(r"(sqlite:///)(?!/|file:)(.+)", notes.sql_url)):
+        notes = msgspec.structs.replace(notes, sql_url=f"{match[1]}{directory / match[2]}")
+    return msgspec.structs.replace(
+        config,
+        notes=notes,
+        model_factory=config.model_factory and resolve_factory(config.model_factory, directory),
+        other_model_factories=tuple(
+            resolve_factory(item, directory) for item in config.other_model_factories
+        ),
+    )
+
+
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     def resolve_path(_: type, value: str) -> Path:
         return Path(value) if value == "none" else path.absolute().parent / value
@@ -193,9 +215,12 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
                 values[table].pop(key, None)
         if isinstance(values.get("notes"), dict) and values["notes"].get("sql_url"):
             values.setdefault("data_directory", f"{values.get('state_directory')}/sql")
-        return msgspec.convert(values, config_type, dec_hook=resolve_path)
+        config = msgspec.convert(values, config_type, dec_hook=resolve_path)
     except msgspec.MsgspecError as error:
         raise InputError(f"cannot load the configuration {path}: {error}") from error
+    if isinstance(config, ClinicConfig):
+        return cast(ConfigT, _resolve_embedded_paths(config, path.absolute().parent))
+    return config
 
 
 def parse_domain(text: str) -> str:

@@ -26,6 +26,7 @@ from peermoe.config import (
     load_config,
     parse_domain,
     parse_role,
+    resolve_factory,
     split_address,
 )
 from peermoe.data.proposal import declare_columns
@@ -49,7 +50,6 @@ from peermoe.errors import InputError
 from peermoe.ledger.membership import MAX_WITNESS_COUNT, count_shortfall
 from peermoe.ledger.records import NetworkCreated, load_genesis
 from peermoe.matching import create_matcher
-from peermoe.model.registry import resolve_factory
 from peermoe.protocol.byte_limits import check_model_size, estimate_restart_wait_s
 from peermoe.storage.files import replace_file
 from peermoe.text_files import read_text

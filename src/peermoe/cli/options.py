@@ -11,9 +11,8 @@ from typing import Annotated, Any, Final
 import msgspec
 import typer
 
-from peermoe.config import NoteFormat, RoundConfig
+from peermoe.config import NoteFormat, RoundConfig, resolve_factory
 from peermoe.errors import InputError
-from peermoe.model.registry import resolve_factory
 from peermoe.text import read_vocabulary
 
 _SIZE_PATTERN: Final = re.compile(r"(\d{1,12}(?:\.\d{1,9})?) ?(?:([kmg])(i?))?b?", re.IGNORECASE)

@@ -1,5 +1,7 @@
 """The model that `predict` and `evaluate` query: an export, or a running clinic."""
 
+import itertools
+import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,15 +14,16 @@ from peermoe.cli.node_api import ClinicOption, ClusterOption, ConfigOption, find
 from peermoe.cli.options import EncoderOption, LocalColumnOption
 from peermoe.columns import Column, Note, Record, get_text
 from peermoe.columns.migration import resolve_column
-from peermoe.config import NoteFormat
-from peermoe.data.schema import bind_columns, expand_explicit_columns
+from peermoe.config import NoteFormat, resolve_factory
+from peermoe.data.schema import MAX_TEXT_LENGTH, bind_columns, expand_explicit_columns
 from peermoe.errors import InputError
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.export import OfflineModel
-from peermoe.model.registry import resolve_factory
 from peermoe.protocol.answers import Channel
 
 _BATCH_LENGTH: Final = 512
+# A character takes at most 6 bytes of a request's 32 MiB.
+_BATCH_CHARACTER_COUNT: Final = 4_000_000
 # The key of the free text in a request. It must differ from the name of every structured column.
 _TEXT_KEY: Final = "peermoe_free_text"
 
@@ -62,6 +65,7 @@ class Predictor:
     note_format: NoteFormat
     predict_batch: Callable[[Sequence[Note]], list[Row]]
     urgent_indices: Sequence[int] = ()
+    max_text_length: float = math.inf
 
     def create_note_format(
         self, text_columns: Sequence[str] | None, label_column: str | None, encoding: str | None
@@ -77,8 +81,22 @@ class Predictor:
         return bind_columns(note_format, self.columns)
 
     def iterate_batches(self, texts: Sequence[Note]) -> Iterator[list[Row]]:
-        for start in range(0, len(texts), _BATCH_LENGTH):
-            yield self.predict_batch(texts[start : start + _BATCH_LENGTH])
+        """Raises InputError before the first batch if a text is too long."""
+        starts, character_count = list[int](), 0
+        for index, note in enumerate(texts):
+            cells = note.cells if isinstance(note, Record) else ()
+            lengths = [len(get_text(note)), *(len(cell.column) + len(cell.text) for cell in cells)]
+            if lengths[0] > self.max_text_length:
+                raise InputError(
+                    f"note {index + 1} has {lengths[0]} characters, and a running clinic accepts "
+                    f"{self.max_text_length}; shorten it, or use --model-file"
+                )
+            character_count += sum(lengths)
+            if not starts or index - starts[-1] == _BATCH_LENGTH or character_count > _BATCH_CHARACTER_COUNT:
+                starts.append(index)
+                character_count = sum(lengths)
+        for start, stop in itertools.pairwise([*starts, len(texts)]):
+            yield self.predict_batch(texts[start:stop])
 
 
 def _create_request_body(notes: Sequence[Note]) -> dict[str, object]:
@@ -134,4 +152,5 @@ def open_predictor(source: ModelSource) -> Predictor:
         )["predictions"],
         # A server of an earlier release does not send them.
         schema.get("urgent_indices", find_urgent_indices(schema["labels"])),
+        MAX_TEXT_LENGTH,
     )

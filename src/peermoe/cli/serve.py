@@ -7,12 +7,11 @@ import msgspec
 import typer
 
 from peermoe.cli import options
-from peermoe.config import ApiConfig, ApiTlsConfig, ClinicConfig, NoteFormat, load_config
+from peermoe.config import ApiConfig, ApiTlsConfig, ClinicConfig, NoteFormat, load_config, resolve_factory
 from peermoe.enrolment.config_file import check_config
 from peermoe.enrolment.founding import write_api_token
 from peermoe.errors import InputError
 from peermoe.http_api.confirmed_tokens import ConfirmedTokenStore
-from peermoe.model.registry import resolve_factory
 from peermoe.runtime.exit_codes import run_and_exit
 from peermoe.serving.offline import OfflineServer
 

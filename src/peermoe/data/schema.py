@@ -15,7 +15,8 @@ from peermoe.data.table import normalise_name
 from peermoe.data.units_row import apply_unit_cell, find_unit_columns
 from peermoe.errors import InputError
 
-JsonText = Annotated[str, msgspec.Meta(max_length=100_000)]
+MAX_TEXT_LENGTH = 100_000
+JsonText = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 JsonValue = JsonText | int | float | bool | None
 # A value that no column names is never decoded.
 JsonRecord = Mapping[str, JsonValue | msgspec.Raw]

@@ -268,12 +268,6 @@ def _describe_difference(field: str, expected: object, actual: object) -> str | 
     return f"{field} is {actual_text}, expected {expected_text}"
 
 
-def resolve_factory(model: str, base_directory: Path) -> str:
-    """Make a `file.py:function` absolute, so that a node finds it from any working directory."""
-    source, _, function = model.rpartition(":")
-    return f"{(base_directory / source).resolve()}:{function}" if source.endswith(".py") else model
-
-
 @functools.cache
 def _load_namespace(source: str) -> Mapping[str, object]:
     if not source.endswith(".py"):
