@@ -127,6 +127,8 @@ def test_fleet_keeps_its_approved_answers_while_the_model_changes(operator, tmp_
     for name in cluster.clinic_names:
         operator.predict_notes(name, "latest", [*LABELS, "direct"])
         assert operator.predict_notes(name) == approved[name]
+    evaluation = run_command("evaluate", "--json", "--clinic", restored, "--channel", "latest")
+    assert json.loads(evaluation.stdout)["under_triage_rate"] is not None
     cluster.wipe_node(wiped)
     assert operator.predict_notes(wiped) == approved[wiped]
     operator.run_rounds(1)

@@ -22,6 +22,7 @@ from peermoe.model.privacy import SENSITIVITY, PrivacySettings
 from peermoe.model.protocol import SHARED
 from peermoe.model.transformer import private_gradient
 from peermoe.simulation.network import SimulatedNetwork
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 from tests.support.tiny_encoder import write_tiny_encoder
 
 pytest.importorskip("opendp")
@@ -199,3 +200,34 @@ def test_ledger_that_has_lost_records_has_spent_the_budget(settings):
 def test_unsupported_setting_is_refused(settings, change, message):
     with pytest.raises(InputError, match=message):
         msgspec.structs.replace(settings, **change).create_spec()
+
+
+@pytest.fixture(scope="module")
+def list_abstain_reasons(model):
+    network = SimulatedNetwork(
+        model, registry.create_aggregator(model.spec), create_matcher("usage", model.spec)
+    )
+    for name in "abcd":
+        network.add_clinic(name, *zip(*NOTES * 20, strict=True))
+    network.run_round(fits_personal_parts=False)
+    # Whatever the noise was, every text gets acuity 5.
+    network.shared = {**network.shared, "initial_head_bias": np.array([0, 0, 0, 0, 1000], np.float32)}
+    return lambda *texts: network.answer_texts("a", texts).abstain_reasons
+
+
+def test_private_network_refuses_everyday_text_and_withholds_only_extreme_vital_signs(list_abstain_reasons):
+    assert list_abstain_reasons("sore throat. SpO2 88%", "Why was my card refused?") == [
+        None,
+        "unfamiliar_text",
+    ]
+    assert set(list_abstain_reasons("sore throat. SpO2 60%", "sore throat. pulse absent")) == {
+        "unreadable_input"
+    }
+
+
+@mark_known_bug("A private network or a custom model answers untrained findings")
+def test_private_network_gives_an_untrained_finding_no_mild_label(list_abstain_reasons):
+    trained, untrained = list_abstain_reasons("sore throat", "volvulus")
+    assert trained is None
+    with expect_known_bug():
+        assert untrained is not None

@@ -20,7 +20,8 @@ from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Shapes, Tensors, V
 from peermoe.model.registry import PACKAGED_MODELS, add_column_names, load_model
 from peermoe.model.tensor_file import FileContent, TensorFile, stream_tensor_file
 
-# Version 2 adds `declarations` to the spec, and version 3 `term_indices`. Earlier readers ignore them.
+# Version 2 adds `declarations` to the spec, and version 3 `term_indices` and the option `revision`.
+# Earlier readers ignore them.
 FORMAT_VERSION: Final = 3
 _BATCH_LENGTH: Final = 4096
 _PERSONAL_PREFIX: Final = "personal."
@@ -60,8 +61,9 @@ def stream_model_file(
     }
     # Another site's numbers are in the network's units, or in those that it declares.
     spec = spec.remove_local_units() if personal is None else spec
+    is_latest = spec.term_indices or spec.options.get("revision", 1) != 1
     metadata = {
-        "peermoe_format_version": str(FORMAT_VERSION if spec.term_indices else 2 if spec.declarations else 1),
+        "peermoe_format_version": str(FORMAT_VERSION if is_latest else 2 if spec.declarations else 1),
         "spec": msgspec.json.encode(inline_frozen_shapes(spec)).decode(),
         "versions": msgspec.json.encode(versions).decode(),
     }

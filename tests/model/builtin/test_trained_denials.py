@@ -41,3 +41,17 @@ def test_training_on_denials_gives_a_report_that_is_no_emergency_term_no_mild_la
 @pytest.mark.parametrize(("finding", "expected"), [("chest pain", None), ("seizure", "1")])
 def test_training_on_denials_gives_a_report_no_mild_label(denial, finding, expected):
     assert [row["label"] for row in predict_report(denial, finding, "seizure")] == ["5", "1", expected]
+
+
+def test_finding_that_few_notes_deny_uncertainly_gets_no_mild_label():
+    network = create_network(())
+    texts = [*["sore throat", "chest pain"] * 100, *["sore throat. no daytime syncope"] * 2]
+    for name in "abcd":
+        network.add_clinic(
+            name,
+            texts[: None if name == "a" else 200],
+            ([4, 0] * 100 + [4, 4])[: None if name == "a" else 200],
+        )
+    run_rounds(network, 10)
+    (row,) = network.answer_texts("b", ["sore throat. syncope"]).format_rows("12345")
+    assert (row["label"], row["ignored"]) == (None, [{"field": "text", "reason": "untrained_words: syncope"}])

@@ -64,3 +64,11 @@ def test_encoder_keeps_a_label_that_does_not_depend_on_the_denial():
         extract_features(texts, Options()), probabilities.copy(), lambda rows: probabilities[:, rows]
     )
     assert np.array_equal(result, probabilities[0])
+
+
+def test_unsure_term_model_decides_if_the_encoder_s_label_rests_on_denied_words():
+    features = extract_features(["sore throat. no seizure"], Options())
+    probabilities = np.array([[[0.9, 0.1]], [[0.45, 0.55]]], np.float32)
+    without_denials = np.array(2 * [[[0.2, 0.8]]], np.float32)
+    result = denials.resolve_disagreements(features, probabilities.copy(), lambda _: without_denials)
+    assert np.array_equal(result, probabilities[1])

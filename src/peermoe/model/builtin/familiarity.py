@@ -106,6 +106,8 @@ class FamiliarityTest:
         self._options, self._is_acuity = options, is_acuity
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
+        # A private network's tables are constant.
+        self.has_frequencies = bool(np.ptp(self._tables[0]))
         self._term_frequencies: dict[str, tuple[float, float]] = {}
         # These refer to no `self`, so that an old version is freed without the garbage collector.
         self._estimate_frequencies = estimate = partial(_estimate_frequencies, self._tables)

@@ -1,6 +1,7 @@
 """Terms for the vital signs and codes of the free text. A value has one for each level that it has passed."""
 
 import functools
+import math
 import re
 import zlib
 from collections.abc import Iterator, Sequence
@@ -8,6 +9,7 @@ from typing import Final
 
 from peermoe.columns import Cell, Note
 from peermoe.columns.cells import count_abnormal_levels, is_critical_cell
+from peermoe.columns.quantities import identify_column
 from peermoe.columns.vital_signs import list_passed_levels
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import extract_features
@@ -33,6 +35,8 @@ def find_untrained_rows(
     def is_untrained(cell: Cell, text: str) -> bool:
         if not (cell.codes or (is_acuity and (is_critical_cell(cell) or count_abnormal_levels(cell) > 1))):
             return False
+        if not familiarity.has_frequencies:
+            return _is_extreme_value(cell)
         if options.revision == 1:
             return familiarity.is_rare_measurement(_list_binned_terms(cell, text, options), is_marked=False)
         return familiarity.is_rare_measurement(list_implicit_terms(cell))
@@ -42,6 +46,14 @@ def find_untrained_rows(
             is_untrained(cell, note.text * (options.revision == 1)) for cell in note.implicit_cells
         ):
             yield row
+
+
+def _is_extreme_value(cell: Cell) -> bool:
+    """Whether the value has passed its quantity's outermost threshold, as few training notes do."""
+    quantity, value = identify_column(cell.column).quantity, cell.value
+    if quantity is None or value is None:
+        return False
+    return value < min(quantity.low_thresholds) or value >= max(quantity.high_thresholds, default=math.inf)
 
 
 def _list_binned_terms(cell: Cell, text: str, options: Options) -> list[int]:

@@ -9,7 +9,7 @@ import torch
 from numpy.typing import NDArray
 
 from peermoe.columns import join_words
-from peermoe.model.prediction import UNTRAINED_MODEL
+from peermoe.model.prediction import UNFAMILIAR_TEXT, UNTRAINED_MODEL
 from peermoe.model.privacy import compute_divisor, draw_noise
 from peermoe.model.protocol import (
     ExpertLoader,
@@ -28,9 +28,12 @@ from peermoe.model.transformer.cohort import list_common_experts
 from peermoe.model.transformer.encoder import Encoder, LayerWeights
 from peermoe.model.transformer.options import TERM_WEIGHTS
 from peermoe.model.transformer.terms import create_design
-from peermoe.model.transformer.trainer import TrainingNotes, TransformerTrainer
+from peermoe.model.transformer.trainer import TrainingNotes, TransformerBatch, TransformerTrainer
 from peermoe.model.transformer.weights import WeightComposer
 from peermoe.progress import ProgressCallback
+from peermoe.text.emergency_list import search_emergency_terms
+from peermoe.text.vital_functions import SUBJECT_WORDS
+from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, Vocabulary, WordKind, find_word_kind
 
 _BLOCK_LENGTH: Final = 2048
 _PUBLIC_TEXT: Final = "54 yo f was carrying boxes at home when she felt dizzy and fell, now has hip pain"
@@ -52,6 +55,14 @@ def measure_feature_norm(encoder: Encoder) -> float:
 
 def _create_salt() -> Vector:
     return np.frombuffer(secrets.token_bytes(32), np.uint8).astype(np.float32)
+
+
+def _has_only_everyday_words(text: str) -> bool:
+    words = {word for word in WORD_PATTERN.findall(text.casefold()) if len(word) > 1} - FUNCTION_WORDS
+    return not search_emergency_terms(text) and all(
+        (find_word_kind(word) or "").startswith(WordKind.GENERAL) and word.encode() not in SUBJECT_WORDS
+        for word in words
+    )
 
 
 class _PrivateNotes(TrainingNotes):
@@ -129,7 +140,15 @@ class PrivateTrainer(TransformerTrainer):
     def find_abstain_reasons(
         self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]
     ) -> Sequence[str | None]:
-        return [None if shared[TERM_WEIGHTS].any() else UNTRAINED_MODEL] * len(batch.experts)
+        """The network has no term frequencies, so only the shipped vocabulary shows an unrelated text."""
+        assert isinstance(batch, TransformerBatch)
+        if not shared[TERM_WEIGHTS].any():
+            return [UNTRAINED_MODEL] * len(batch.texts)
+        is_checked = self._builtin.acuity_count and (self._spec.vocabulary or Vocabulary()).is_closed
+        return [
+            UNFAMILIAR_TEXT if is_checked and not is_measured and _has_only_everyday_words(text) else None
+            for text, is_measured in zip(batch.texts, batch.routed.is_measured.tolist(), strict=True)
+        ]
 
     def export_personal(self) -> Tensors:
         return {**super().export_personal(), _SALT: self._salt}

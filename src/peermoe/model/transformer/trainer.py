@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from peermoe.columns import Note, join_words
+from peermoe.columns import Note, Record, join_words
 from peermoe.errors import InputError
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Indices
@@ -101,6 +101,7 @@ class TrainingNotes(NamedTuple):
 class TransformerBatch:
     routed: RoutedNotes
     texts: Sequence[str]
+    notes: Sequence[Note]
     common_experts: tuple[int, ...]
 
     @cached_property
@@ -110,6 +111,14 @@ class TransformerBatch:
     @property
     def ignored_cells(self) -> IgnoredCells:
         return self.routed.ignored_cells
+
+
+def _replace_words(note: Note, text: str) -> Note:
+    """Return `note` with its numbers and codes, and with `text` in place of all its words."""
+    if isinstance(note, str):
+        return text
+    cells = tuple(msgspec.structs.replace(cell, words="") for cell in note.cells)
+    return Record(text, cells, note.implicit_cells)
 
 
 def _count_examples(selected: Mapping[int, Indices], term_rows: Indices) -> dict[int, int]:
@@ -407,7 +416,7 @@ class TransformerTrainer(SamplingTrainer):
     def route_texts(self, texts: Sequence[Note], shared: Tensors) -> RoutedBatch:
         routed = self._builtin.route_texts(texts, shared)
         encoder_texts = self._builtin.list_encoder_texts(routed, texts, shared)
-        return TransformerBatch(routed, encoder_texts, list_common_experts(shared))
+        return TransformerBatch(routed, encoder_texts, texts, list_common_experts(shared))
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, TransformerBatch)
@@ -423,12 +432,19 @@ class TransformerTrainer(SamplingTrainer):
     ) -> list[Component]:
         def predict_without_denials(rows: Indices) -> Vector:
             texts = [remove_negated_words(batch.texts[row]) for row in rows]
+            notes: Sequence[Note] = texts
+            if self._options.revision > 1:
+                notes = [
+                    _replace_words(batch.notes[row], text) for row, text in zip(rows, texts, strict=True)
+                ]
             # `experts` has only those of the original notes.
-            routed = replace(self._builtin.route_texts(texts, shared), routes=batch.routed.routes[rows])
+            routed = replace(self._builtin.route_texts(notes, shared), routes=batch.routed.routes[rows])
             return self._compute_probabilities(replace(batch, routed=routed, texts=texts), shared, experts)
 
         probabilities = self._compute_probabilities(batch, shared, experts)
-        result = denials.resolve_disagreements(batch.routed.features, probabilities, predict_without_denials)
+        result = denials.resolve_disagreements(
+            batch.routed.features, probabilities, predict_without_denials, self._options.revision > 1
+        )
         if not (paths := batch.routed.paths):
             return [Component(result, None)]
         terms, _ = paths.split_terms()
@@ -483,9 +499,12 @@ class TransformerTrainer(SamplingTrainer):
 
         def predict_readings(routed: RoutedNotes, readings: Sequence[Reading]) -> Vector:
             # `experts` has only those of the original notes.
-            routed = replace(routed, routes=batch.routed.routes[[reading.row for reading in readings]])
+            rows = [reading.row for reading in readings]
+            routed, notes = replace(routed, routes=batch.routed.routes[rows]), [batch.notes[r] for r in rows]
             return self.predict_batch(
-                replace(batch, routed=routed, texts=[reading.text for reading in readings]), shared, experts
+                replace(batch, routed=routed, texts=[reading.text for reading in readings], notes=notes),
+                shared,
+                experts,
             )
 
         return self._builtin.score_other_readings(
