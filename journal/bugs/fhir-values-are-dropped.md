@@ -9,6 +9,6 @@ Another patient's note decided a card, a card quoted a surname, and base64 with 
 
 **Fix.** [Every value is used or reported](../fhir-source.md#every-value-is-used-or-reported). Versions, references and `relatesTo` are resolved before any value is selected, and times are intervals. A card names a reason without its words.
 
-**Cost.** A card takes up to 258 predictions. A mild label is withheld beside a PDF note or a later, worse reading. A visit with two simultaneous labels is not trained on.
+**Cost.** `data check` of 20,000 synthetic visits took 10.1 CPU-s instead of 4.9, in one run each on a busy machine. A card takes up to 258 predictions. A mild label is withheld beside a PDF note or a later, worse reading. A visit with two simultaneous labels is not trained on.
 
 **Tests.** `tests/data/test_fhir_properties.py`, `tests/clinic/test_health_record.py`.

@@ -99,9 +99,13 @@ def test_age_without_a_period_is_that_at_the_first_observation_or_is_reported(bi
     assert [(item.column, item.reason) for item in read_call(visit)[1]] == [("age", "unreadable_value")]
 
 
-def test_note_of_another_patient_is_never_read(tmp_path):
+@pytest.mark.parametrize(
+    "subject", [{"reference": "Patient/other"}, {"identifier": {"system": "mrn", "value": "2"}}]
+)
+def test_note_of_another_patient_is_never_read(tmp_path, subject):
     visit = GeneratedVisit(random.Random(1))
-    visit.children.append(visit.create_document("refill", subject={"reference": "Patient/other"}))
+    visit.patient["identifier"] = [{"system": "mrn", "value": "1"}]
+    visit.children.append(visit.create_document("refill", subject=subject))
     with pytest.raises(InputError, match="subject is not the context's patientId"):
         read_call(visit)
     snapshot = read_export(tmp_path, visit.list_resources())

@@ -83,10 +83,13 @@ class ResourceIndex:
 
     def has_other_subject(self, resource: Resource, subjects: Sequence[str]) -> bool:
         """References of different forms, such as a key and an unknown identifier, prove nothing."""
+        aliases = [
+            alias for key in subjects if key in self.resources for alias in self.resources[key].aliases
+        ]
         return any(
             own != other and _get_namespace(own) == _get_namespace(other)
             for own in self.list_subjects(resource)
-            for other in subjects
+            for other in (*subjects, *aliases)
         )
 
     def _list_targets(self, document: Resource, *codes: str) -> list[str]:

@@ -56,7 +56,10 @@ class Resource(NamedTuple):
 
 
 def _select_text(content: Any, *paths: str) -> str:
-    return next((str(item) for path in paths for item in select_elements(content, path)), "")
+    for path in paths:
+        if elements := select_elements(content, path):
+            return str(elements[0])
+    return ""
 
 
 def _read_time(content: Any, *paths: str) -> Interval | None:

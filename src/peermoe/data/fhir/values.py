@@ -91,22 +91,17 @@ class _Attachment(_Element):
 
 def select_elements(element: Any, path: str) -> list[Any]:
     """Follow a dotted path through objects and lists."""
-    elements = [element]
-    for name in path.split("."):
-        children = (item.get(name) for item in elements if isinstance(item, dict))
-        elements = [
-            item
-            for child in children
-            if child is not None
-            for item in (child if isinstance(child, list) else [child])
-        ]
-    return elements
+    name, _, rest = path.partition(".")
+    if not isinstance(element, dict) or (child := element.get(name)) is None:
+        return []
+    children = child if isinstance(child, list) else [child]
+    return [item for child in children for item in select_elements(child, rest)] if rest else children
 
 
 def has_modifier(content: Any, path: str = "") -> bool:
     """Whether `content`, or an element along `path`, has a modifier."""
     name, _, rest = path.partition(".")
-    if any(select_elements(content, modifier) for modifier in ("modifierExtension", "implicitRules")):
+    if isinstance(content, dict) and (content.get("modifierExtension") or content.get("implicitRules")):
         return True
     return bool(name) and any(has_modifier(child, rest) for child in select_elements(content, name))
 
