@@ -39,7 +39,10 @@ def test_clinic_trains_while_it_encodes_an_archive_and_shows_its_progress(tmp_pa
 
 
 @pytest.mark.parametrize(("poll_cpu_times", "expected_s"), [([0.001, 0.3, 0.001], 1.0), ([0.3] * 4, 30.0)])
-async def test_only_repeatedly_slow_listings_lengthen_the_poll_interval(poll_cpu_times, expected_s):
+@pytest.mark.parametrize("read_delay_s", [float("inf"), 2.0])
+async def test_only_repeatedly_slow_listings_lengthen_the_poll_interval(
+    poll_cpu_times, expected_s, read_delay_s
+):
     context, exports = mock.Mock(), mock.Mock(is_idle=True, **{"poll_notes.return_value": None})
     context.environment.create_worker().run_function = mock.AsyncMock(side_effect=lambda job: job())
     ingestion, remaining, cpu_s = NoteIngestion(context, None, exports, True, None), list(poll_cpu_times), 0.0
@@ -50,11 +53,11 @@ async def test_only_repeatedly_slow_listings_lengthen_the_poll_interval(poll_cpu
             raise asyncio.CancelledError
         cpu_s += remaining.pop(0)
 
-    exports.poll_notes = poll_notes
+    exports.poll_notes, exports.get_read_delay_s = poll_notes, lambda: read_delay_s
     with (
         mock.patch("time.thread_time", lambda: cpu_s),
         mock.patch("asyncio.sleep") as sleep,
         pytest.raises(asyncio.CancelledError),
     ):
         await ingestion.follow_exports(lambda: 0)
-    assert max(call.args[0] for call in sleep.call_args_list) == pytest.approx(expected_s)
+    assert max(call.args[0] for call in sleep.call_args_list) == pytest.approx(min(expected_s, read_delay_s))
