@@ -20,7 +20,7 @@ from tests.support.commands import PEERMOE, run_peermoe, send_request, wait_unti
 from tests.support.fhir_visits import GeneratedVisit, create_attachment
 from tests.support.postgresql import PASSWORD, execute_sql, move_notes_to_database, run_database
 
-TEXT = "chest pain since this morning, short of breath"
+TEXT = "chest pain since this morning"
 
 
 @pytest.fixture(scope="module")

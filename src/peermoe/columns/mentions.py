@@ -103,6 +103,7 @@ _COUNT_PATTERN: Final = re.compile(
 )
 # Unlike `pulse` and `BP`, these seldom end a sentence.
 _VITAL_SIGN_LABEL_PATTERN: Final = re.compile(r"HR|(?i:rr|s[ap] ?[o0]2|o2.?sat|sats|gcs|\w+.?rate)")
+_SHARE_LABEL_PATTERN: Final = re.compile(r"\b(?:fi ?o2|venturi|on)[ :=]*(?:of |at )?$", re.I)
 _FLOW_PATTERN: Final = re.compile(r"\d\d? ?l", re.I)
 _LABEL_START: Final = r"(?<![^\W_])(?<![a-z]['/])"
 _ANY_NAME: Final = "|".join(quantity.names for quantity in quantities.QUANTITIES)
@@ -553,7 +554,8 @@ def _is_pressure_pair(match: re.Match[str]) -> bool:
 def _identify_value(match: re.Match[str]) -> quantities.Quantity | None:
     """Return the quantity of a value without a label."""
     value = match["value"]
-    if match["air"] is not None:
+    # An empty group stands for an oxygen supply, whose share may precede it: `FiO2 60% on mask`.
+    if match["air"] or (match["air"] == "" and not _SHARE_LABEL_PATTERN.search(_get_preceding(match, 16))):
         return quantities.SATURATION
     if match["systolic"] or _is_pressure_pair(match):
         return quantities.BLOOD_PRESSURE

@@ -14,7 +14,7 @@ from peermoe.columns.cells import DESTROYED_TEXT, format_in_declared_unit
 from peermoe.columns.declaration import Column
 from peermoe.columns.mentions import MentionReader
 from peermoe.columns.record import Cell, Note, Record, format_note, get_text
-from peermoe.columns.vital_signs import CODE_COLUMN, list_implicit_columns
+from peermoe.columns.vital_signs import CODE_COLUMN, has_unread_critical_value, list_implicit_columns
 from peermoe.text import FilteredText, Readability, TextFilter, Vocabulary
 from peermoe.text.emergency_list import search_emergency_terms
 
@@ -125,6 +125,8 @@ class NoteFilter:
             if self._copying_reader:
                 copy = self._copying_reader.read_note(get_text(note), unread_columns)
                 note = Record(get_text(note), _get_cells(note), copy.implicit_cells)
+            if self._implicit_cells is not ImplicitCells.NONE and has_unread_critical_value(get_text(note)):
+                unread_columns.append(self.text_field)
             if unread_columns:
                 reports[row].unread_columns = [
                     name if name in self._columns else self.text_field for name in unread_columns

@@ -1,5 +1,6 @@
 """The implicit columns, to which the free text's vital signs move if a network declares none for them."""
 
+import re
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
@@ -9,6 +10,18 @@ from peermoe.columns.record import Cell
 
 # The implicit column of the numeric codes in the free text.
 CODE_COLUMN: Final = "text_code"
+_COMA_SCALE_PATTERN: Final = re.compile(r"\bE ?([1-4])[ ,/]{0,2}V ?([1-5])[ ,/]{0,2}M ?([1-6])\b", re.I)
+_MIN_COMA_SCORE: Final = 13
+# A row without labels that has a low pressure or saturation, a low mean pressure, a pressure with a dash,
+# and a rate in words.
+_UNREAD_VALUE_PATTERN: Final = re.compile(
+    r"""\b(?:(?:v/?s|vitals|vital[ ]signs|obs)[\d ,:;./%-]{0,40}?
+        (?<![\d./:])(?:[4-8]\d/[1-6]\d(?![\d/])|[4-8]\d[ ]?%)
+    | map[ :=]{1,3}(?:of[ ])?[1-5]\d\b
+    | bp[ :=]{1,3}[4-8]\d-[1-6]\d\b
+    | breathing[ ](?:at[ ])?(?:[1-8]|2[5-9]|[3-9]\d)[ ]?(?:times[ ])?(?:a|per|/)[ ]?min)""",
+    re.I | re.X,
+)
 
 
 class Levels(NamedTuple):
@@ -42,6 +55,13 @@ def list_implicit_columns(declared: Sequence[Column]) -> list[Column]:
     names = {column.name for column in declared}
     columns = [Column(name, "number") for name in LEVELS if name not in names]
     return [column for column in columns if column.quantity not in covered]
+
+
+def has_unread_critical_value(text: str) -> bool:
+    """Whether `text` has a critical vital sign in a form that the reader leaves there."""
+    if any(sum(map(int, scores)) < _MIN_COMA_SCORE for scores in _COMA_SCALE_PATTERN.findall(text)):
+        return True
+    return bool(_UNREAD_VALUE_PATTERN.search(text))
 
 
 def is_abnormal_value(quantity: quantities.Quantity, value: float) -> bool:

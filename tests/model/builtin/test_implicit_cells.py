@@ -43,6 +43,7 @@ def test_model_of_an_earlier_release_withholds_a_mild_label_beside_an_untrained_
         ("smoker: no HR 170", "smoker: no", [170]),
         ("no fever over 38", "no fever over 38", []),
         ("cough, 72% on 4L NC", "cough on 4L NC", [72]),
+        ("FiO2 60% on mask", "FiO2 60% on mask", []),
         ("HR 150, repeat HR 185", "repeat", [185]),
         ("denies fever, HR 120, chest pain", "denies fever; chest pain", [120]),
     ],
@@ -51,3 +52,17 @@ def test_vital_signs_move_out_of_the_text(text, expected_text, expected_values):
     record = NoteFilter(Vocabulary(), (), True, ImplicitCells.MOVED).filter_note(text)
     assert getattr(record, "text", record) == expected_text
     assert [cell.value for cell in getattr(record, "implicit_cells", ())] == expected_values
+
+
+def test_critical_value_that_is_not_read_is_reported():
+    critical = [
+        "VS: 170 60/30 40 65%",
+        "MAP 40",
+        "BP 60-30",
+        "GCS E1V1M1",
+        "breathing at 40 a minute",
+        "SpO2 15%",
+    ]
+    normal = ["VS: 70 120/80 16 98%", "MAP 90", "GCS E4V5M6", "trouble breathing 2 minutes ago"]
+    _, reports = NoteFilter(Vocabulary(), (), True, ImplicitCells.MOVED).read_notes(critical + normal)
+    assert [row for row, report in reports.items() if report.unread_columns] == list(range(len(critical)))
