@@ -187,6 +187,7 @@ class SimulatedClinic:
             list(map(self._describe_pin, self._pins)),
             {expert: head.version for expert, head in self._heads.items()},
             unmasking_key=self._unmasking_key,
+            share_key=self._unmasking_key if link.inbound else None,
             domain=link.domain,
         )
 

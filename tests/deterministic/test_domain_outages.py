@@ -7,6 +7,7 @@ from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
 from peermoe.masking.shares import order_key_holders
+from peermoe.model.protocol import SHARED
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.journalled_bugs import LAYOUT_BUGS
 from tests.deterministic.layout_schedule import LAYOUTS, run_layout_schedule
@@ -58,6 +59,34 @@ def test_other_regions_keep_training_and_status_names_the_third(network, inject_
     view = get_view(network)
     warnings = list_domain_warnings(view.state, view.list_accepting_holders(), (), True)
     assert any(text.startswith("No node of the domain west can hold") for text in warnings)
+
+
+def test_cut_link_between_two_storage_peers_stops_no_save(network):
+    north, south = (list_nodes(network, domain)[0].name for domain in DOMAINS[:2])
+    network.world.blocked_until[north, south] = network.world.blocked_until[south, north] = 1e9
+    for _ in range(3):
+        assert network.run_round().inclusion == 1
+        network.advance_time(20)
+
+
+def test_training_continues_after_the_loss_of_the_shared_head(network):
+    state, lost_numbers = get_view(network).state, []
+    previous = state.get_head(SHARED)
+
+    def destroy_head():
+        if not lost_numbers and (head := state.get_head(SHARED)).number > previous.number:
+            lost_numbers.append(head.number)
+            for node in (list_nodes(network, domain)[0] for domain in DOMAINS):
+                node.stop_process()
+                node.start_process({}, 1)
+
+    network.inject_faults = destroy_head
+    network.run_round()
+    network.run_until(lambda: get_view(network).state.get_head(SHARED).number > lost_numbers[0])
+    assert get_view(network).state.get_head(SHARED).digest == previous.digest
+    network.advance_time(20)
+    assert network.run_round().inclusion == 1
+    assert get_view(network).state.get_head(SHARED).number == lost_numbers[0] + 2
 
 
 def test_save_during_an_outage_survives_the_loss_of_its_authors_domain(network):
