@@ -72,6 +72,20 @@ def test_standby_gets_the_time_of_an_event_whose_record_has_none():
     assert active.create_reply(None, standby.create_request(None), lambda _: True) is None
 
 
+def test_events_of_lost_records_are_replaced_by_those_of_the_recovered_ledger():
+    history = History()
+    history.add_records(enumerate([records.ReleaseDeleted(name=name) for name in "abcd"], 1))
+    loss = records.RecordsLost(kept_sequence=1, seen_sequence=4, versions={}, clinics=())
+    recovered = list(enumerate([records.ReleaseDeleted(name="a"), loss, records.ReleaseDeleted(name="e")], 1))
+    history.add_records(recovered[1:])
+    history.add_records(recovered[history.sequence :])
+    assert [event.description for event in history.events] == [
+        "Release a deleted",
+        "The ledger may have lost records after sequence 1",
+        "Release e deleted",
+    ]
+
+
 def test_history_of_format_version_1_is_read(tmp_path):
     (path := tmp_path / "dashboard.json").write_text(
         '{"format_version": 1, "events": [{"round": 3, "description": "Training paused", "time": 5.0}],'

@@ -108,6 +108,13 @@ class History(msgspec.Struct, kw_only=True):
     def add_records(self, numbered: Iterable[tuple[int, records.Record]], time: float | None = None) -> None:
         """Records that do not directly follow `sequence` are skipped. `time` is that of their commit."""
         for sequence, record in numbered:
+            if isinstance(record, records.RecordsLost) and sequence <= self.sequence:
+                # The ledger reuses the sequences of the lost records, so the recorder reads it again.
+                self.sequence = self.ledger_round = self.closed_round = 0
+                self.merged_counts, self.events, self.rollback_round = {}, [], None
+                self.commit_times = {
+                    key: value for key, value in self.commit_times.items() if key <= record.kept_sequence
+                }
             if sequence != self.sequence + 1:
                 continue
             self.sequence = sequence
@@ -139,6 +146,8 @@ class History(msgspec.Struct, kw_only=True):
         match record:
             case records.VersionRolledBack(replaces_lost_head=True):
                 return f"Version {record.parent_version} of expert {record.expert} was lost"
+            case records.RecordsLost():
+                return f"The ledger may have lost records after sequence {record.kept_sequence}"
             case records.ContributionLost():
                 return f"Contribution {record.contribution_id} was lost"
             case records.ModelReplaced(release=None):

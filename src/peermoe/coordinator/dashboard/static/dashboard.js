@@ -24,7 +24,7 @@ function createTile(label, value, detail, className = "") {
     { class: `card ${className}` },
     createElement("small", {}, label),
     createElement("strong", {}, value),
-    createElement("small", {}, detail),
+    createElement("small", {}, ...formatMessage(detail)),
   );
 }
 
