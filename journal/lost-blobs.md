@@ -22,4 +22,3 @@ A retry of a lost contribution got its receipt without an upload. It now restore
 The retried contribution was merged, and the coefficients summed to 2.00 as before.
 
 **Limits.** An absent clinic that has reported a copy keeps a version from being lost until it returns or is revoked. The contributions of a lost head are not merged again.
-A clinic reports a version only once it has fitted its personal parts. So a head that only a clinic with a fit of over 30 s has installed is replaced too (found by reading, not reproduced).

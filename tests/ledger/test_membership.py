@@ -100,7 +100,7 @@ def test_warnings_name_a_missing_domain_a_missing_standby_and_founders_in_one_do
     for domains in ("abc", "ab"):
         state.apply_record(records.DomainsAvailable(domains=tuple(domains)))
     founders, missing, standby = list_warnings(state, has_standby=False)
-    assert "domain a would let a coordinator with an empty disk start a new ledger" in founders
+    assert "domain a would let a coordinator start an outdated ledger" in founders
     assert "No node of the domain c can hold" in missing
     assert "has no standby" in standby
 

@@ -302,6 +302,11 @@ class ClinicNode:
                 self.rounds.handle_message(message)
             case control.Prefetch():
                 self.rounds.prefetch_heads(message.heads)
+            case control.FindHeads():
+                # The regular report waits for the personal fit, and for the downloads of other experts.
+                installed = {expert: self.model.get_version(expert) for expert in message.versions}
+                if found := {e: number for e, number in installed.items() if number in message.versions[e]}:
+                    context.link.send_message(control.Served(found))
             case control.StartSum():
                 self.reducer.start_sum(message.node, message.topic)
             case control.Merge():

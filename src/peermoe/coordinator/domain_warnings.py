@@ -63,7 +63,7 @@ def list_domain_warnings(
             warnings.append(f"The loss of the domain {domain} would {consequence}.")
         elif set(map(index.get_witness_domain, state.genesis.witnesses)) == {domain}:
             warnings.append(
-                f"The loss of the domain {domain} would let a coordinator with an empty disk start a new "
+                f"Old disks in the domain {domain} would let a coordinator start an outdated "
                 "ledger, because it hosts all the witnesses in genesis.json; move one to another domain."
             )
     if index.by_clinic and not has_standby:

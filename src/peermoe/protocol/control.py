@@ -655,6 +655,13 @@ class Prefetch(_Message, frozen=True):
     heads: list[Head]
 
 
+class FindHeads(_Message, frozen=True):
+    """These heads have no known copy. A clinic that has installed one answers with `Served`."""
+
+    # expert -> the heads' version numbers
+    versions: dict[int, list[int]]
+
+
 class RoundClosing(_Message, frozen=True):
     round: int
     # True if no training round follows at once, so that every served expert can be refreshed.
@@ -686,4 +693,5 @@ CoordinatorMessage = (
     | Prefetch
     | Approval
     | AdoptModel
+    | FindHeads
 )

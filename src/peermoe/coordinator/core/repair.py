@@ -23,7 +23,7 @@ from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import HoldersChanged, RemainderLost
 from peermoe.ledger.releases import ReleasedVersion
 from peermoe.ledger.state import Version
-from peermoe.protocol.control import Replicate
+from peermoe.protocol.control import FindHeads, Replicate
 
 # How long a holder may be absent before repair replaces it. Most contributions are merged within this time,
 # and then need no repair.
@@ -137,15 +137,24 @@ class Repairer:
         """Return the lineages whose head has been lost for so long that no clinic will report a copy."""
         now, state = self._fleet.now, self._state
         experts = {blob.expert for blob, is_lost, *_ in self.replicas.list_deficits() if is_lost}
+        previous_times = self._lost_head_times
         self._lost_head_times = {
-            lineage: self._lost_head_times.get(lineage, now)
+            lineage: previous_times.get(lineage, now)
             for lineage, chain in state.lineages.items()
             if chain.expert in experts and not self._awaits_reports()
             if self.replicas.is_version_lost(lineage, state.get_head(lineage))
         }
+        self._request_reports(self._lost_head_times.keys() - previous_times.keys())
         return [
             lineage for lineage, lost_at in self._lost_head_times.items() if now - lost_at >= _LOST_HEAD_S
         ]
+
+    def _request_reports(self, lineages: Collection[int]) -> None:
+        state, versions = self._state, dict[int, list[int]]()
+        for lineage in sorted(lineages):
+            versions.setdefault(state.lineages[lineage].expert, []).append(state.get_head(lineage).number)
+        for name in sorted(state.list_clinics()) if versions else ():
+            self._context.outbox.send_message(name, FindHeads(versions))
 
     def _awaits_reports(self) -> bool:
         is_expired = self._fleet.now - self._fleet.started_at >= _MAX_UNREPORTED_S

@@ -1,0 +1,10 @@
+# A head was replaced although clinics had installed it
+
+**Found by** a review (a model), by reading. It reproduces with whole nodes on the virtual clock: both holders of a new head lose their disks while the other clinics withhold their reports, as during a long fit.
+After 30 s the coordinator replaced the head by its parent, and that merge's contributions were gone. This is beyond the fault model.
+
+**Cause.** A clinic reports a version only once it has fitted its personal parts, and has downloaded its other experts.
+
+**Fix.** When a head first appears lost, the coordinator asks every clinic with `FindHeads`. One that has it answers at once, and repair copies it from there. It costs one small message to each clinic, only after such a loss.
+
+**Test.** `tests/deterministic/test_unreported_head.py`.
