@@ -210,6 +210,11 @@ def parse_model_overrides(
     masking: bool | None = None,
 ) -> dict[str, Any]:
     """Return the fields of `ModelSettings` that the user gave."""
+    # The codec imports NumPy, which the other commands do not need.
+    from peermoe.blobs.codec import LOW_RANK
+
+    if masking and encoding not in (None, LOW_RANK):
+        raise InputError(f"--masking needs --encoding {LOW_RANK}, got {encoding!r}")
     fields = {
         "model": model and resolve_factory(model, Path.cwd()),
         "options": dict(map(parse_model_option, model_options)) if model_options else None,
