@@ -193,3 +193,12 @@ async def test_gate_refuses_a_release_without_a_valid_comparison(cause):
     with pytest.raises(RefusalError, match=cause) as error:
         await compare_releases(fleet.service, "second", None, 60)
     assert error.value.code == "not_evaluated"
+
+
+async def test_schedule_continues_while_the_operator_has_the_most_releases():
+    fleet = Fleet()
+    for index in range(99):
+        fleet.driver.send_event(events.ReleaseRequested(f"v{index}"))
+    assert await fleet.advance_time(INTERVAL_S) == ["scheduled", "first"]
+    with pytest.raises(RefusalError, match="100 named releases"):
+        fleet.driver.send_event(events.ReleaseRequested("further"))

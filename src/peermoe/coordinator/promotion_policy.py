@@ -16,7 +16,7 @@ from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import POLL_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.models import find_model
-from peermoe.ledger.promotions import POLICY_ACTOR
+from peermoe.ledger.promotions import POLICY_ACTOR, format_scheduled_name
 from peermoe.ledger.state import LedgerState
 
 logger = logging.getLogger(__name__)
@@ -24,11 +24,6 @@ logger = logging.getLogger(__name__)
 # Of its releases, besides the promoted ones. An operator can return to them.
 _KEPT_COUNT: Final = 4
 _COMPARISON_TIMEOUT_S: Final = 600.0
-
-
-def format_scheduled_name(round_number: int) -> str:
-    """An operator cannot give a release this name in this round, so it identifies the policy's."""
-    return f"scheduled-{round_number}"
 
 
 class PromotionPolicy:

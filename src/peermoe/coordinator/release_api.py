@@ -11,13 +11,13 @@ from peermoe.coordinator.attribution import read_attribution, send_operator_even
 from peermoe.coordinator.conversions import ConversionCalls
 from peermoe.coordinator.core import events
 from peermoe.coordinator.fleet_evaluation import compare_releases, evaluate_fleet
-from peermoe.coordinator.promotion_policy import format_scheduled_name
 from peermoe.coordinator.service import CoordinatorService
 from peermoe.durations import MAX_SLEEP_S, POLL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_body, decode_query
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
+from peermoe.ledger.promotions import format_scheduled_name
 from peermoe.ledger.records import VersionRolledBack, format_record
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import EvaluateRelease

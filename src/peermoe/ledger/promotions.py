@@ -9,6 +9,11 @@ POLICY_ACTOR = "promotion policy"
 _ALL_CLINICS = ""
 
 
+def format_scheduled_name(round_number: int) -> str:
+    """An operator cannot give a release this name in this round, so it identifies the policy's."""
+    return f"scheduled-{round_number}"
+
+
 class Promotion(msgspec.Struct, frozen=True, array_like=True):
     release: str
     # Its record's sequence plus `LossIndex.promotion_offset`, so above all earlier versions.

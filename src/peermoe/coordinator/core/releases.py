@@ -10,6 +10,7 @@ from peermoe.coordinator.core.context import Context
 from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.ledger.models import compute_model_id
+from peermoe.ledger.promotions import format_scheduled_name
 from peermoe.ledger.records import (
     DAILY_PREFIX,
     ReleaseCreated,
@@ -21,7 +22,7 @@ from peermoe.ledger.records import (
 from peermoe.ledger.state import LedgerState
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
-# Limited because each ledger snapshot contains every release.
+# Limited because each ledger snapshot contains every release. The policy keeps only a few, and is exempt.
 _MAX_NAMED_COUNT = 100
 _DAY_S = 86_400
 
@@ -42,6 +43,7 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
             f"the name is {name[:80]!r}; expected up to 64 letters, digits and . _ + -, starting with a "
             f"letter or digit, and not with {DAILY_PREFIX!r}",
         )
+    named_count = sum(not release.is_daily for release in state.releases.by_name.values())
     if existing := state.releases.by_name.get(name):
         heads = {lineage: state.get_head(lineage).digest for lineage in state.lineages}
         is_same_model = existing.model_id == compute_model_id(state.genesis)
@@ -49,7 +51,7 @@ def create_release(context: Context, name: str, wall_time: float) -> None:
             raise RefusalError(
                 "name_in_use", f"release {name!r} already names the model of round {existing.round}"
             )
-    elif sum(not release.is_daily for release in state.releases.by_name.values()) >= _MAX_NAMED_COUNT:
+    elif named_count >= _MAX_NAMED_COUNT and name != format_scheduled_name(state.round_number):
         raise RefusalError("bad_request", f"there are {_MAX_NAMED_COUNT} named releases; delete one first")
     elif not state.are_heads_available():
         raise RefusalError("peers_unreachable", "the initial weights are not on two holders yet")
