@@ -26,7 +26,7 @@ The two timeouts existed so that a stolen key could not stay valid. Without them
 | Revoke at once, and keep a second key for repair | Peers would need a second authorisation rule for a machine that is not trusted. |
 | Verify only blobs with one other copy | Two damaged copies pass, and the count changes during the wait. |
 
-**Cost.** The other holders read what the clinic holds, and each gets the digests once. Peers accept the key during the wait. If a destroyed clinic had
+**Cost.** The other holders read what the clinic holds, and each gets the digests once. During the wait, peers accept [only its copies](bugs/stale-credentials.md) from the key. If a destroyed clinic had
 the only copy, the operator must add `--discard-copies`.
 
 ## Two suspicions from reading the code

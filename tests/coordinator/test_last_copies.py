@@ -45,7 +45,10 @@ def test_last_holder_of_a_release_is_excluded_at_once_and_revoked_after_the_copy
     assert not driver.list_records(records.ContributionSaved)
     message_count = len(driver.messages)
     driver.connect_clinic("c", map(control.Held, list(driver.machine._context.holdings.pins_by_clinic["c"])))
-    assert {type(item) for name, item in driver.messages[message_count:] if name == "c"} == {control.Welcome}
+    assert {type(item) for name, item in driver.messages[message_count:] if name == "c"} == {
+        control.Welcome,
+        control.KeysExcluded,
+    }
     assert not try_revocation(driver, "c")
 
     source, request = driver.list_messages(control.Replicate)[-1]
@@ -53,6 +56,17 @@ def test_last_holder_of_a_release_is_excluded_at_once_and_revoked_after_the_copy
     driver.send_messages(request.candidates[0].name, *map(control.Held, request.pins))
     assert try_revocation(driver, "c")
     assert driver.view.list_lost() == []
+
+
+def test_every_clinic_learns_of_an_exclusion_also_in_a_later_session():
+    driver = create_driver_with_releases(1)
+    assert try_revocation(driver, "b")
+    keys, message_count = tuple(driver.view.state.get_keys("clinic", "c")), len(driver.messages)
+    assert keys and not try_revocation(driver, "c")
+    assert ("a", control.KeysExcluded(keys)) in driver.messages[message_count:]
+    message_count = len(driver.messages)
+    driver.connect_clinic("a")
+    assert ("a", control.KeysExcluded(keys)) in driver.messages[message_count:]
 
 
 def test_holder_stays_a_source_while_the_other_is_paused_and_after_its_own_restart():

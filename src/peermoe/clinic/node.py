@@ -131,6 +131,7 @@ class ClinicNode:
         self.is_leaving = False
         previous = self._bounds.previous or VersionBounds()
         # The stored weights may be behind those that the previous process served.
+        self.excluded_keys: set[str] = set()
         self._seen_sequence, self._served_numbers = previous.approved_version or 0, previous.max_versions
         # Set until the first Welcome if the state directory names no network. Raises InputError.
         self.adopt_state: Callable[[bool], None] | None = None
@@ -324,6 +325,8 @@ class ClinicNode:
                 context.tasks.start_task(self.holder.send_share(message))
             case control.AuthoriseBatch():
                 self.mask_sums.authorise_batch(message.node_hash)
+            case control.KeysExcluded():
+                self.excluded_keys.update(message.keys)
             case control.KeysRevoked():
                 self.endpoint.revoke_keys(set(message.keys))
             case control.AdoptModel():
@@ -465,6 +468,8 @@ class _PeerHandler:
         if node.context.link.joined_sequence is None:
             # Until then this process does not know which keys are revoked.
             raise RefusalError("catching_up", f"{node.context.name} has not joined yet")
+        if connection.identity.key in node.excluded_keys and not isinstance(request, Store):
+            raise RefusalError("forbidden", f"{connection.identity.name} may only deliver its last copies")
         if isinstance(request, Fetch):
             return node.context.exchange.serve_fetch(connection, request)
         if isinstance(request, Store):
@@ -474,7 +479,8 @@ class _PeerHandler:
         return node.reducer.serve_reduce(request)
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
-        if self._node.context.link.joined_sequence is not None:
+        is_excluded = connection.identity.key in self._node.excluded_keys
+        if self._node.context.link.joined_sequence is not None and not is_excluded:
             self._node.step_feed.handle_notification(connection, body)
 
 

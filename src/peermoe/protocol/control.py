@@ -449,6 +449,12 @@ class MaskSum(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
 
 
+class KeysExcluded(_Message, frozen=True):
+    """Until their revocation, these keys may only deliver copies. It is repeated in a `Welcome`'s frame."""
+
+    keys: tuple[str, ...]
+
+
 class KeysRevoked(_Message, frozen=True):
     keys: tuple[str, ...]
 
@@ -674,6 +680,7 @@ class RoundClosing(_Message, frozen=True):
 CoordinatorMessage = (
     Welcome
     | KeysRevoked
+    | KeysExcluded
     | Heads
     | Relays
     | Connect

@@ -305,6 +305,7 @@ class CoordinatorMachine:
             has_foreign_state=has_foreign_state,
         )
         context.outbox.send_message(name, welcome)
+        self._announce_exclusions(state.excluded_clinics, [name])
         self._set_liveness(name, True, is_new_process=is_new_process)
         self._handle_messages(name, hello.held)
         context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
@@ -486,6 +487,12 @@ class CoordinatorMachine:
             if name in fleet.members:
                 self._set_liveness(name, False)
             fleet.revocations[name] = PendingRevocation(keeps_contributions, is_answering)
+            self._announce_exclusions([name], fleet.members)
+
+    def _announce_exclusions(self, names: Iterable[str], recipients: Iterable[str]) -> None:
+        keys = tuple(sorted(key for name in names for key in self._state.get_keys("clinic", name)))
+        for recipient in recipients if keys else ():
+            self._context.outbox.send_message(recipient, control.KeysExcluded(keys))
 
     def _complete_departures(self) -> None:
         for name in self._departures.list_departing_clinics():

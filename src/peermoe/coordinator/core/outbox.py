@@ -17,6 +17,7 @@ _HOLDER_TYPES = (
     control.Release,
     control.Discard,
     control.KeysRevoked,
+    control.KeysExcluded,
 )
 # A storage peer takes no part in rounds, and follows no model.
 _MODEL_TYPES = (control.Heads, control.RoundOpen, control.RoundClosing, control.Prefetch, control.Approval)
