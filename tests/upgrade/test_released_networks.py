@@ -4,12 +4,15 @@ import itertools
 import json
 import shutil
 import subprocess
+from collections import Counter
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from peermoe.coordinator.dashboard.history import load_history
 from peermoe.testing.cluster.addresses import reserve_blocks
 from tests.support.cluster import LocalCluster
 from tests.support.commands import run_peermoe, wait_until
@@ -150,6 +153,8 @@ def test_released_network_resumes(
         for process in processes:
             process.wait()
     port_reservations.close()
+    # The counts continue across restarts, and only those of the rounds below are checked.
+    history = load_history(Path(cluster.nodes["coordinator"].state_directory) / "dashboard.json")
 
     with cluster:
         assert cluster.wait_for_ready("coordinator")["unmerged_contribution_count"] >= len(pending_ids)
@@ -164,7 +169,8 @@ def test_released_network_resumes(
         if has_channels and model == "pytorch":
             allowed_problems.add("too_few_shared_updates")
             assert {record["round"] for record in merged if record["expert"] == "shared"} >= {5, 6}
-        assert cluster.get_json("coordinator", "/v1/fleet")["problem_counts"].keys() <= allowed_problems
+        problem_counts = Counter(cluster.get_json("coordinator", "/v1/fleet")["problem_counts"])
+        assert (problem_counts - Counter(history.problem_counts)).keys() <= allowed_problems
         assert pending_ids <= {
             item["contribution_id"] for record in merged for item in record["contributions"]
         }
