@@ -1,7 +1,7 @@
-# A head was replaced although clinics had installed it
+# A head counted as lost although clinics had installed it
 
 **Found by** a review (a model), by reading. It reproduces with whole nodes on the virtual clock: both holders of a new head lose their disks while the other clinics withhold their reports, as during a long fit.
-After 30 s the coordinator replaced the head by its parent, and that merge's contributions were gone. This is beyond the fault model.
+The coordinator listed the head as lost, and had restored no copy after 90 s. With a held parent, it replaces such a head after 30 s. This is beyond the fault model.
 
 **Cause.** A clinic reports a version only once it has fitted its personal parts, and has downloaded its other experts.
 
