@@ -40,6 +40,9 @@ follows from the node's TLS key, so it needs no file and outlives the disk, and 
 so a new coordinator knows it. The blob's format is unchanged. After the loss of the north, repair sends the south's
 copy to the west, which decrypts its share.
 
+A node announces its share key only when its process starts, and `rotate-key` needs no restart. So a rotation stores the
+running process's share key beside the TLS key, and the next process tries both. The first version overlooked that.
+
 The first plan counted an envelope only for a domain that could not hold. That needs a correct opinion on who is cut
 off or full, which was the cause of the stalls. Counting it always needs none, so a save never waits for the third
 domain. `Declare.key_hints` has two bytes of each envelope's key, so that an envelope for a replaced key does not count.

@@ -6,7 +6,6 @@ import pytest
 from peermoe.blobs.store import Pin
 from peermoe.clinic import holder as holder_module
 from peermoe.clinic.holder import Holder
-from peermoe.masking.primitives import KeyPair
 from peermoe.protocol.control import Replicate
 from tests.blobs.test_store import create_entry, open_store
 
@@ -22,7 +21,7 @@ async def test_a_repair_backlog_is_read_gradually_and_once_and_delays_no_head(mo
         await is_stored.wait()
 
     monkeypatch.setattr(holder_module, "place_blobs", place_blobs)
-    holder, head = Holder(context, KeyPair(bytes(32))), Pin(0, 2, "f" * 64)
+    holder, head = Holder(context, [bytes(32)]), Pin(0, 2, "f" * 64)
     backlog = [Pin(0, head_number, f"{index:064x}") for head_number in (1, 2) for index in range(50)]
     requests = [*(Replicate([pin], [], 1, is_background=True) for pin in backlog), Replicate([head], [], 1)]
     tasks = asyncio.gather(*map(holder.replicate_blobs, requests))
@@ -39,7 +38,7 @@ async def test_only_an_inbound_clinic_reserves_space_for_a_merge(tmp_path, is_in
     context = mock.Mock()
     context.layout.max_file_size, context.codec.merge_size = 500, 700
     async with open_store(tmp_path, 850) as context.store:
-        holder = Holder(context, KeyPair(bytes(32)), is_inbound)
+        holder = Holder(context, [bytes(32)], is_inbound)
         puts = (holder.hold_blobs([create_entry(100, index)]) for index in range(4))
         await asyncio.gather(*puts, return_exceptions=True)
         assert len(context.store.pins) == expected_count

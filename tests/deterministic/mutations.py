@@ -15,6 +15,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.records import EpochStarted, VersionRolledBack
 from peermoe.ledger.witness import Append, Promise
 from peermoe.masking.ring import RingVector
+from peermoe.masking.shares import order_key_holders
 from peermoe.protocol.control import AuthoriseBatch, Merge, StartSum
 from peermoe.transport.limiter import URGENT_RANK
 from tests.deterministic.journalled_bugs import JOURNALLED_BUGS, LAYOUT_BUGS
@@ -325,6 +326,20 @@ ADDITION_MUTATIONS = {
         "ledger", "peermoe.ledger.state.Membership", lambda original, names, _: original(names)
     ),
 }
+
+
+@contextlib.contextmanager
+def allow_two_shares_in_one_domain():
+    """The coordinator and the author each prevent it, so this takes two changes."""
+
+    def order_with_fallback(names, domains):
+        return ordered if len(ordered := order_key_holders(names, domains)) >= 2 else list(names)
+
+    with (
+        mock.patch(f"{_CORE}.placement.order_key_holders", order_with_fallback),
+        mock.patch("peermoe.clinic.core.author.order_key_holders", order_with_fallback),
+    ):
+        yield
 
 
 def apply_mutation(name: str | None) -> contextlib.AbstractContextManager:

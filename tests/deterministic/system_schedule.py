@@ -408,7 +408,7 @@ class SystemSchedule:
         if not durability.is_fully_replicated(self):
             return "a version lacks two holders"
         for node in members:
-            if node.service.author.core.submissions:
+            if node.service.author.core.submissions and self.oracle.privacy.domains.can_save(node.name):
                 return f"{node.service.author.core.submissions[0].declaration} of {node.name} has no answer"
             for expert in self.genesis.initial_digests:
                 head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.data.links import Link
 from peermoe.enrolment.genesis import ModelSettings
-from peermoe.masking.shares import order_key_holders
 from peermoe.model.protocol import SHARED
 from tests.deterministic.hourly_network import open_network
 from tests.deterministic.journalled_bugs import LAYOUT_BUGS
 from tests.deterministic.layout_schedule import LAYOUTS, run_layout_schedule
+from tests.deterministic.mutations import allow_two_shares_in_one_domain
 from tests.deterministic.test_failure_domains import DOMAINS, get_view
 from tests.deterministic.test_schedules import run_schedules
 
@@ -131,12 +131,18 @@ def test_layout_bug_can_still_be_put_back(name):
 
 
 @pytest.mark.exhaustive
-def test_layout_schedules_detect_two_shares_in_the_only_available_domain(monkeypatch):
-    def order_with_fallback(names, domains):
-        return ordered if len(ordered := order_key_holders(names, domains)) >= 2 else list(names)
+@pytest.mark.parametrize("name", LAYOUT_BUGS)
+def test_layout_schedules_detect_the_bug(name):
+    (result,) = run_schedules(f"--layouts 150 --mutations {name}")
+    (failure,) = result["failures"].values()
+    assert "\nAssertionError: P" in failure
 
-    for module in ("coordinator.core.placement", "clinic.core.author"):
-        monkeypatch.setattr(f"peermoe.{module}.order_key_holders", order_with_fallback)
-    with pytest.raises(AssertionError, match=r"P5: the domain . has had two key shares"):
+
+@pytest.mark.exhaustive
+def test_layout_schedules_detect_two_shares_in_the_only_available_domain():
+    with (
+        allow_two_shares_in_one_domain(),
+        pytest.raises(AssertionError, match=r"P5: the domain . has had two"),
+    ):
         for seed in range(list(LAYOUTS).index("two"), 100, len(LAYOUTS)):
             run_layout_schedule(seed)

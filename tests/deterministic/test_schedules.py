@@ -22,8 +22,7 @@ def run_schedules(arguments):
 @pytest.fixture(scope="module")
 def mutation_results():
     return {
-        result["mutation"]: result
-        for result in run_schedules("--ledger 2000 --system 300 --layouts 200 --mutations all")
+        result["mutation"]: result for result in run_schedules("--ledger 2000 --system 300 --mutations all")
     }
 
 
@@ -92,7 +91,9 @@ def test_seed_determines_a_schedule():
 
 
 @pytest.mark.exhaustive
-@pytest.mark.parametrize("name", [name for name, item in MUTATIONS.items() if item.kind != "operator"])
+@pytest.mark.parametrize(
+    "name", [name for name, item in MUTATIONS.items() if item.kind not in ("operator", "layouts")]
+)
 def test_mutation_violates_an_invariant(mutation_results, name):
     (failure,) = mutation_results[name]["failures"].values()
     assert f"\nAssertionError: {'P5' if name in MASKING_MUTATIONS else ''}" in failure

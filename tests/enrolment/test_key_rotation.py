@@ -5,11 +5,12 @@ import shutil
 import msgspec
 import pytest
 
-from peermoe.clinic.key_rotation import begin_rotation
+from peermoe.clinic.key_rotation import begin_rotation, read_earlier_share_secrets
 from peermoe.clinic.renewal import send_enrolment_request
 from peermoe.config import ClinicConfig, load_config
 from peermoe.enrolment.messages import RotationRequest
 from peermoe.errors import RefusalError
+from peermoe.masking.primitives import KeyPair
 from peermoe.transport.tls import load_identity
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
@@ -45,6 +46,12 @@ def test_rotation_keeps_contributions_and_votes_and_survives_a_crash(tmp_path):
         assert [record["name"] for record in records] == [first, "witness-1", second, "witness-2"]
         assert all(r["actor"] and r["time"] and r["operator_reason"] == "a drill" for r in records)
         assert deployment.read_ledger("clinic_joined") == joins
+        # The next process must open what authors encrypt to the key in the ledger until then.
+        (secret,) = read_earlier_share_secrets(
+            load_config(deployment.get_config_file(first), ClinicConfig).credentials
+        )
+        share_keys = {record["clinic"]: msgspec.convert(record["share_key"], bytes) for record in joins}
+        assert KeyPair(secret).public_key == share_keys[first]
         deployment.wait_for_json(
             first, "/v1/status", lambda status: status["connected"] and status["caught_up"]
         )

@@ -67,7 +67,7 @@ class PeerNode:
         self.context.name, self.context.genesis.initial_digests = name, {0: ""}
         self.context.layout.max_file_size = self.context.layout.expert.file_size = 1000
         self.context.link.report_delay_s = 0.0
-        self.holder = Holder(self.context, self.key_pair)
+        self.holder = Holder(self.context, [bytes(32), name.encode() * 32])
         seeds = partial(find_seeds, self.store.pins)
         self.mask_sums = MaskSums(self.exchange, CODEC, network.tasks, worker, self.key_pair, seeds)
         self.reducer = Reducer(self.exchange, CODEC, network.tasks, worker, self.mask_sums)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Coroutine, Hashable
+from collections.abc import Coroutine, Hashable, Sequence
 from typing import Any
 
 import msgspec
@@ -37,9 +37,13 @@ _MIN_REPLICATION_COUNT = 2
 
 
 class Holder:
-    def __init__(self, context: ClinicContext, share_key_pair: KeyPair, is_inbound: bool = True) -> None:
+    def __init__(
+        self, context: ClinicContext, share_secrets: Sequence[bytes], is_inbound: bool = True
+    ) -> None:
+        """`share_secrets` are the private keys of its envelopes, the current one first."""
         self._context = context
-        self._share_key_pair = share_key_pair
+        self._key_pairs = list(map(KeyPair, share_secrets))
+        self.share_key = self._key_pairs[0].public_key
         self._replications: dict[Hashable, Replicate] = {}
         slot_count = max(_REPLICATION_BYTES // (2 * context.layout.max_file_size), _MIN_REPLICATION_COUNT)
         # By `is_background`, so that a head never queues behind a backlog of released versions.
@@ -241,7 +245,9 @@ class Holder:
                 return context.codec.measure_norm(data, pin.expert)
             masked = MaskedBlob(data, get_masked_shape(context.codec, pin.expert))
             share = read_key_share(stored) if stored else KeyShare()
-            return extend_key_share(share, masked, self._share_key_pair, blob.seeds)
+            keys = masked.list_holder_keys()
+            key_pair = max(self._key_pairs, key=lambda item: item.public_key in keys)
+            return extend_key_share(share, masked, key_pair, blob.seeds)
 
         try:
             metadata = (

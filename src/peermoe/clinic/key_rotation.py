@@ -18,6 +18,7 @@ from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.storage.files import read_file, replace_file
+from peermoe.storage.json_files import encode_json_file, read_json_file
 from peermoe.transport.endpoint import Endpoint
 from peermoe.transport.tls import load_identity
 
@@ -34,6 +35,23 @@ class _Rotation(msgspec.Struct):
     key: bytes
     certificate: bytes
     format_version: Literal[1] = 1
+
+
+class _ShareSecret(msgspec.Struct):
+    """That of the process which rotated the key. Authors encrypt to it until the next process has joined."""
+
+    secret: bytes
+    format_version: Literal[1] = 1
+
+
+def _get_share_secret_file(credentials: Credentials) -> Path:
+    return credentials.key_file.with_suffix(".share")
+
+
+def read_earlier_share_secrets(credentials: Credentials) -> list[bytes]:
+    """Raises InputError."""
+    path = _get_share_secret_file(credentials)
+    return [read_json_file(path, _ShareSecret, "delete it").secret] if path.exists() else []
 
 
 def _get_rotation_file(credentials: Credentials) -> Path:
@@ -68,8 +86,11 @@ def begin_rotation(config: ClinicConfig, credentials: Credentials, request: Rota
 
 
 class KeyRotation:
-    def __init__(self, config: ClinicConfig, endpoint: Endpoint, tasks: TaskOwner) -> None:
+    def __init__(
+        self, config: ClinicConfig, endpoint: Endpoint, tasks: TaskOwner, share_secret: bytes
+    ) -> None:
         self._config, self._endpoint, self._tasks = config, endpoint, tasks
+        self._share_secret = _ShareSecret(share_secret)
         self._credentials = list(filter(None, (config.credentials, config.witness)))
         if any(_get_rotation_file(item).exists() for item in self._credentials):
             tasks.start_task(self._resume_rotations())
@@ -83,6 +104,8 @@ class KeyRotation:
             )
         try:
             async with credentials_lock:
+                path = _get_share_secret_file(self._config.credentials)
+                await asyncio.to_thread(replace_file, path, encode_json_file(self._share_secret))
                 for credentials in self._credentials:
                     await self._finish_rotation(credentials)
                     await asyncio.to_thread(begin_rotation, self._config, credentials, body)

@@ -26,9 +26,9 @@ class OwnCopy(msgspec.Struct, frozen=True, array_like=True):
     seeds: Seeds
 
 
-def derive_share_key_pair(private_key: bytes) -> KeyPair:
+def derive_share_secret(private_key: bytes) -> bytes:
     """It follows from the node's TLS key, so a share that is encrypted to it outlives process and disk."""
-    return KeyPair(compute_hash(b"peermoe share key 1", private_key))
+    return compute_hash(b"peermoe share key 1", private_key)
 
 
 def read_own_copy(metadata: bytes) -> OwnCopy:

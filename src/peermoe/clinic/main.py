@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from peermoe.clinic.api import ClinicApi
-from peermoe.clinic.key_rotation import KeyRotation, install_rotated_key
+from peermoe.clinic.key_rotation import KeyRotation, install_rotated_key, read_earlier_share_secrets
 from peermoe.clinic.model_storage import is_small_builtin_model
 from peermoe.clinic.node import ClinicNode
 from peermoe.clinic.prediction_process import fork_prediction_process
@@ -89,7 +89,8 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         os.nice(NODE_NICENESS)
         migrate_clinic_state(config, genesis)
         is_legacy = not has_owner and is_unowned_state(config.state_directory)
-        node = ClinicNode(config, genesis, tasks, enrolled_at=enrolled_at, storage=storage)
+        secrets = read_earlier_share_secrets(config.credentials)
+        node = ClinicNode(config, genesis, tasks, HOST_ENVIRONMENT, enrolled_at, storage, secrets)
         # None of the node's tasks has run yet.
         if node.witness:
             node.witness.require_owner(owner)
@@ -108,7 +109,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
         )
         node.on_model_change.append(partial(asyncio.get_running_loop().call_soon, _free_previous_model))
         api = StorageApi(node) if config.role == "storage" else ClinicApi(node, child)
-        rotation = KeyRotation(config, node.endpoint, tasks)
+        rotation = KeyRotation(config, node.endpoint, tasks, node.share_secrets[0])
         api.server.application.router.add_post("/v1/key-rotations", rotation.rotate_keys)
         await api.server.start_serving(tasks, api_loop)
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -24,7 +24,7 @@ from peermoe.clinic.coordinator_link import CoordinatorLink
 from peermoe.clinic.health import HealthReporter, compute_input_digests
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.ingestion import NoteIngestion
-from peermoe.clinic.key_shares import derive_share_key_pair, find_seeds
+from peermoe.clinic.key_shares import derive_share_secret, find_seeds
 from peermoe.clinic.latest import LatestChannel
 from peermoe.clinic.merge_root import MergeRoot
 from peermoe.clinic.model_storage import ModelStorage
@@ -94,6 +94,7 @@ class ClinicNode:
         environment: Environment = HOST_ENVIRONMENT,
         enrolled_at: float = 0.0,
         storage: ModelStorage | None = None,
+        earlier_share_secrets: Sequence[bytes] = (),
     ) -> None:
         """`enrolled_at` is the Unix time at which the clinic's certificate was issued."""
         self.config = config
@@ -120,7 +121,8 @@ class ClinicNode:
         # Called with the new model's parts in place.
         self.on_model_change: list[Callable[[], object]] = []
         self._environment = environment
-        self._share_key_pair = derive_share_key_pair(environment.network.read_private_key(config.credentials))
+        private_key = environment.network.read_private_key(config.credentials)
+        self.share_secrets = [derive_share_secret(private_key), *earlier_share_secrets]
         self._capacity_bytes = config.disk_limit_mb and config.disk_limit_mb * 1e6
         storage = storage or ModelStorage(config, genesis)
         check_disk_limit(config, storage.packages.codec)
@@ -202,7 +204,7 @@ class ClinicNode:
         self.model = LocalModel(
             weights, exchange, link, tasks, environment, config.link.downlink_mbps * BYTES_PER_MEGABIT
         )
-        self.holder = Holder(context, self._share_key_pair, bool(config.listen_address))
+        self.holder = Holder(context, self.share_secrets, bool(config.listen_address))
         self.author = Author(context, self.holder)
         merges = environment.create_worker("merges", 2, _MERGE_NICENESS)
         self.mask_sums = MaskSums(exchange, codec, tasks, merges, key_pair, partial(find_seeds, store.pins))
@@ -422,7 +424,7 @@ class ClinicNode:
                 evidence=self._create_evidence(omits_known=True),
                 capacity_bytes=self._capacity_bytes,
                 models_digest=compute_models_digest(context.genesis),
-                share_key=self._share_key_pair.public_key if config.listen_address else None,
+                share_key=self.holder.share_key if config.listen_address else None,
             ),
             self._create_evidence,
         )
