@@ -105,7 +105,7 @@ class Deployment(NodeApis, CommandDriver):
             answer = self.send_request(COORDINATOR, "POST", "/v1/accept-loss", {})
             return answer.status == 200 and answer.parse_json()["loss"]
 
-        assert "may lack committed records" in wait_until(send_consent)
+        assert "lack committed records" in wait_until(send_consent)
 
     def wait_for_prediction(self, name, body):
         def find_answer():
