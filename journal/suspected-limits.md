@@ -21,7 +21,6 @@ The tests are in `tests/known_issues/`.
 | A long pause has several allowances | Repeated deltas use 1.9 allowances in 200 s, with an interval of 30 s. | The same |
 | A restart of all clinics waits for tokens | Five clinics save their first delta after 193 s. | The same |
 | Rebuilding a domain stops the others | With six clinics and 16 releases, a surviving clinic's delta waits 409 s, and under 1 s without the fault. | The same |
-| Paused clinics hold back a round | Each return from a pause extends the reconnection window, which is still open after 60 s. | The same |
 | A takeover loses the round's shared step | A clinic masks a round's update once, so the successor gets none. A private round is spent all the same. The test has no private model. | The same |
 | Mass revocation | Ten times the clinics and releases take 27 times the calls in one pass. | `test_coordinator_growth.py` |
 | Revoked keys | A reconnection takes 1,004 bytes with 10 of them, and 6,948 with 100. | The same |
@@ -31,7 +30,8 @@ The tests are in `tests/known_issues/`.
 | A hung trainer, or a slow SQL query | No later version is served, or no other export is read. | The same |
 | The transformer's provisional fit | The exact fit changes the probabilities of the same versions. | `test_provisional_fit.py` |
 
-**No longer shown.** A holder's crash used to start an upload loop. Since [the one domain rule](domain-rule.md), its script saw none in 15 crashes on a cluster, and no round had over 1.3 times the usual server bytes.
+**No longer shown.** A holder's crash used to start an upload loop. On a cluster, the first crash caused it at 7545deaf, with 16 times a round's usual server bytes. Now 15 crashes caused at most 1.3 times.
+[The one domain rule](domain-rule.md) has rewritten that step of a save, but the fix was not traced to a commit.
 
 ## Limits that no fix removes
 

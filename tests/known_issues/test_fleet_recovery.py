@@ -1,14 +1,11 @@
 """Ordinary events after which a network with hourly rounds needs minutes, or loses work."""
 
 import logging
-from unittest import mock
 
 import pytest
 
 from peermoe.coordinator.core.events import PauseRequested, ReleaseRequested
-from peermoe.coordinator.core.reconnections import ReconnectionWindow
 from peermoe.data.links import Link
-from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.byte_limits import compute_clinic_allowance
 from tests.deterministic import test_allowance_liveness as liveness
@@ -58,22 +55,6 @@ def test_delta_is_saved_within_a_minute_of_a_restart_of_all_clinics():
         answer = save_valid_delta(network, network.clinics["clinic-0"], MAX_WAIT_S)
         with expect_known_bug():
             assert answer == "saved"
-
-
-@mark_known_bug("Paused clinics hold back a round after a mass reconnection")
-def test_round_opens_once_all_but_a_changing_5_percent_have_reconnected():
-    names = [f"clinic-{index}" for index in range(100)]
-    fleet = mock.Mock(now=0.0, members=dict.fromkeys(names), absent_names=set())
-    window = ReconnectionWindow(fleet, 3600)
-    for name in names:
-        window.record_return(name, 2 * OPERATION_TIMEOUT_S)
-    for index in range(12):
-        fleet.now, resumed_names = fleet.now + 5, fleet.absent_names
-        fleet.absent_names = set(names[5 * index : 5 * index + 5])
-        for name in resumed_names:
-            window.record_return(name, OPERATION_TIMEOUT_S)
-    with expect_known_bug():
-        assert not window.is_open(len(names))
 
 
 @mark_known_bug("A takeover spends a private round without a sum")

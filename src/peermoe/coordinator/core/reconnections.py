@@ -34,8 +34,14 @@ class ReconnectionWindow:
         if not (self._max_wait_s and live_count):
             return bool(self._max_wait_s)
         missing_count = clinic_count - live_count
+        if fleet.now >= self._ends_at:
+            return False
+        # A clinic that has returned and is absent again has a fault of its own.
+        absent_again_count = len(self._returned_names & fleet.absent_names)
+        tolerated_count = max(1, clinic_count // 10)
+        if self._awaits_all:
+            tolerated_count = min(tolerated_count, absent_again_count)
         return (
-            fleet.now < self._ends_at
-            and missing_count > (0 if self._awaits_all else max(1, clinic_count // 10))
-            and 2 * (missing_count + len(self._returned_names - fleet.absent_names)) > clinic_count
+            missing_count > tolerated_count
+            and 2 * (missing_count + len(self._returned_names) - absent_again_count) > clinic_count
         )
