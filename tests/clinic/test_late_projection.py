@@ -35,7 +35,7 @@ def test_only_a_projected_delta_takes_the_newest_bases(change, expected_generati
     training = SimpleNamespace(
         _context=SimpleNamespace(codec=codec, genesis=SimpleNamespace(model=SPEC, is_masked=True)),
         _model=SimpleNamespace(load_version=lambda _: create_version(5)),
-        trainer=SimpleNamespace(has_public_updates=True),
+        has_public_updates=True,
     )
     update, bases = ExpertUpdate(0, {"weight": change}, 10), Snapshot(lambda _: create_version(3))
     declaration, data = Training._encode_update(training, update, bases)

@@ -23,7 +23,7 @@ def create_encoder(trainer):
     context = mock.Mock(codec=UpdateCodec(SPEC, "lowrank"), genesis=mock.Mock(model=SPEC, is_masked=True))
     context.environment.get_random_bytes = np.random.default_rng(0).bytes
     model = mock.Mock(load_version=lambda _: BASE)
-    training = Training(context, model, trainer, None, None, mock.Mock(), None)
+    training = Training(context, model, trainer, None, None, mock.MagicMock(), None)
 
     def encode_delta(delta):
         _, data = training._encode_update(ExpertUpdate(0, {"weight": delta}, 10), Snapshot(lambda _: BASE))

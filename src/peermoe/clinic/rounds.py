@@ -40,7 +40,7 @@ class RoundDriver:
         training: Training,
         author: Author,
     ) -> None:
-        self.shared_updates = SharedUpdates(context)
+        self.shared_updates = SharedUpdates(context, training.has_public_updates)
         self._core = core.RoundCore()
         self._context = context
         self._model = model

@@ -22,7 +22,8 @@ _NICENESS = 7
 
 
 class SharedUpdates:
-    def __init__(self, context: ClinicContext) -> None:
+    def __init__(self, context: ClinicContext, has_public_updates: bool) -> None:
+        self._has_public_updates = has_public_updates
         self._context = context
         self._aggregator = create_aggregator(context.genesis.model)
         # An update has at most twice the bytes of the shared parts, plus 4 KiB.
@@ -60,7 +61,9 @@ class SharedUpdates:
         def mask_update() -> tuple[UpdateHeader, Transfer, list[bytes]]:
             header, values = quantise_update(Layout(self._aggregator.get_update_shapes(base)), update)
             get_random_bytes = self._context.environment.get_random_bytes
-            masked, envelopes = mask_values(values, round_number, unmasking_keys, get_random_bytes)
+            masked, envelopes = mask_values(
+                values, round_number, unmasking_keys, get_random_bytes, self._has_public_updates
+            )
             return header, create_transfer(masked.tobytes(), Priority.SHARED_UPDATE), envelopes
 
         try:

@@ -284,6 +284,10 @@ class Training:
             if self._checked_shared is not None:
                 self.check_columns(self._checked_shared)
 
+    @property
+    def has_public_updates(self) -> bool:
+        return getattr(self.trainer, "has_public_updates", False)
+
     def _encode_update(self, update: ExpertUpdate, bases: Snapshot) -> Update:
         codec, expert, delta = self._context.codec, int(update.expert), update.delta
         try:
@@ -295,7 +299,7 @@ class Training:
             if codec.has_coordinates:
                 delta = project_delta(self._context.genesis.model, expert, weights, delta)
             noise_seed = b""
-            if self._context.genesis.is_masked and not getattr(self.trainer, "has_public_updates", False):
+            if self._context.genesis.is_masked and not self.has_public_updates:
                 noise_seed = self._context.environment.get_random_bytes(SEED_BYTES)
             data = codec.encode_delta(delta, expert, get_generation(weights), noise_seed=noise_seed)
         except ValueError as error:

@@ -63,15 +63,19 @@ def mask_values(
     round_number: int,
     unmasking_keys: Sequence[bytes],
     get_random_bytes: Callable[[int], bytes],
+    is_public: bool = False,
 ) -> tuple[Residues, list[bytes]]:
-    """Return the masked values, and each unmasker's envelope. Raises ValueError for unusable keys."""
+    """Return the masked values, and each unmasker's envelope. Raises ValueError for unusable keys.
+
+    With `is_public`, no note determines `values`, so their dither has no secret and can be recomputed.
+    """
     if not 2 <= len(unmasking_keys) == len(set(unmasking_keys)) <= UNMASKER_COUNT:
         raise ValueError(
             f"expected 2 or {UNMASKER_COUNT} distinct unmasking keys, found {len(set(unmasking_keys))}"
         )
     seeds = [get_random_bytes(SEED_BYTES) for _ in range(SHARE_COUNT)]
     private_key = get_random_bytes(KEY_BYTES)
-    dither_seeds = derive_dither_seeds(values, round_number, private_key)
+    dither_seeds = derive_dither_seeds(values, round_number, b"" if is_public else private_key)
     key_pair, context = KeyPair(private_key), _get_context(round_number)
     envelopes = []
     for index, unmasking_key in enumerate(unmasking_keys):

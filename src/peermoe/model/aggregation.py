@@ -146,7 +146,7 @@ def add_terms(sizes: Sequence[int], multipliers: Residues, vectors: Iterable[Res
 def derive_dither_seeds(values: Residues, round_number: int, secret: bytes = b"") -> list[bytes]:
     """Return an update's seed for each share.
 
-    Without a `secret` a seed confirms a guess of `values`, so only a simulation, which must repeat, omits it.
+    Without a `secret` a seed confirms a guess of `values`, so only simulations and public updates omit it.
     """
     hasher = blake3(secret + values.tobytes(), derive_key_context=f"peermoe dither 1 {round_number}")
     return [hasher.digest(SEED_BYTES, seek=share * SEED_BYTES) for share in range(SHARE_COUNT)]
