@@ -18,7 +18,7 @@ async def test_trainer_waits_for_the_restored_versions_of_all_used_experts():
         tasks=TaskOwner(), link=mock.Mock(), environment=HOST_ENVIRONMENT, genesis=genesis
     )
     model = mock.AsyncMock(experts=[0, 1], has_all_experts=True, is_rolling_back=True)
-    training = Training(context, model, None, None, None, mock.Mock(data_directory=None), None)
+    training = Training(context, model, None, None, None, mock.MagicMock(data_directory=None), None)
     await training.wait_for_inputs([0], lambda *_: False)
     model.wait_until_current.assert_awaited_once_with([0, 1])
 
@@ -42,7 +42,7 @@ async def test_trainer_learns_of_each_rollback_once_before_it_trains():
     context = mock.Mock(tasks=TaskOwner(), environment=HOST_ENVIRONMENT)
     context.genesis.model.labels = "12345"
     trainer, model = mock.Mock(has_short_training=True, **{"train_experts.return_value": ()}), mock.Mock()
-    training = Training(context, model, trainer, None, None, mock.Mock(data_directory=None), None)
+    training = Training(context, model, trainer, None, None, mock.MagicMock(data_directory=None), None)
     trainer.reset_mock()
     for rollback_version in (0, 5, 5):
         model.heads = {0: SimpleNamespace(rollback_version=rollback_version)}
