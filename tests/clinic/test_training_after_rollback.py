@@ -12,13 +12,15 @@ from peermoe.serving.versions import ServedVersion
 from tests.coordinator.test_machine import DECLARATION
 
 
-async def test_trainer_waits_for_the_restored_versions_of_all_used_experts():
+async def test_trainer_waits_for_the_restored_versions_of_all_used_experts(tmp_path):
     genesis = SimpleNamespace(model=SimpleNamespace(labels="12345"))
     context = SimpleNamespace(
         tasks=TaskOwner(), link=mock.Mock(), environment=HOST_ENVIRONMENT, genesis=genesis
     )
     model = mock.AsyncMock(experts=[0, 1], has_all_experts=True, is_rolling_back=True)
-    training = Training(context, model, None, None, None, mock.MagicMock(data_directory=None), None)
+    training = Training(
+        context, model, None, None, None, mock.Mock(data_directory=None, state_directory=tmp_path), None
+    )
     await training.wait_for_inputs([0], lambda *_: False)
     model.wait_until_current.assert_awaited_once_with([0, 1])
 
@@ -38,11 +40,13 @@ async def test_declaration_names_the_shared_version_of_the_selection(monkeypatch
     assert author.submit_contribution.call_args.args[0].shared_version == 7
 
 
-async def test_trainer_learns_of_each_rollback_once_before_it_trains():
+async def test_trainer_learns_of_each_rollback_once_before_it_trains(tmp_path):
     context = mock.Mock(tasks=TaskOwner(), environment=HOST_ENVIRONMENT)
     context.genesis.model.labels = "12345"
     trainer, model = mock.Mock(has_short_training=True, **{"train_experts.return_value": ()}), mock.Mock()
-    training = Training(context, model, trainer, None, None, mock.MagicMock(data_directory=None), None)
+    training = Training(
+        context, model, trainer, None, None, mock.Mock(data_directory=None, state_directory=tmp_path), None
+    )
     trainer.reset_mock()
     for rollback_version in (0, 5, 5):
         model.heads = {0: SimpleNamespace(rollback_version=rollback_version)}

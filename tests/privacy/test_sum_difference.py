@@ -22,6 +22,7 @@ def create_encoder(trainer):
     """Return a function from a trainer's delta to what a clinic masks."""
     context = mock.Mock(codec=UpdateCodec(SPEC, "lowrank"), genesis=mock.Mock(model=SPEC, is_masked=True))
     context.environment.get_random_bytes = np.random.default_rng(0).bytes
+    context.environment.open_cache().read_file.side_effect = FileNotFoundError
     model = mock.Mock(load_version=lambda _: BASE)
     training = Training(context, model, trainer, None, None, mock.MagicMock(), None)
 
