@@ -169,14 +169,17 @@ def test_growing_network_weakens_its_priors_and_approaches_a_new_network():
         for clinic in dataset.clinics
         for count in [len(clinic.train_texts) * 3 // 10]
     ]
-    network = create_network(create_spec(dataset.labels), initial_clinics, DEFAULT_STRATEGY, Settings())
+    # Under revision 2, the gate that was fitted to few notes causes most of the difference, not the priors.
+    spec = create_spec(dataset.labels, options={"revision": 1})
+    network = create_network(spec, initial_clinics, DEFAULT_STRATEGY, Settings())
     for _ in range(18):
         network.run_round()
     for clinic in dataset.clinics:
         network.trainers[clinic.name].set_notes(clinic.train_texts, clinic.train_labels.tolist())
     for _ in range(30):
         network.run_round()
-    assert score_network(network, dataset.clinics)["accuracy"] > run_product(dataset, 30)["accuracy"] - 1.5
+    expected = run_product(dataset, 30, revision=1)["accuracy"]
+    assert score_network(network, dataset.clinics)["accuracy"] > expected - 1.5
 
 
 def test_short_noisy_rows_gain_from_columns_stay_calibrated_and_do_not_decline():

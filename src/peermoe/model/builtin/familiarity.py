@@ -172,7 +172,7 @@ class FamiliarityTest:
             is_untrained = word_estimates <= max(
                 self._zero_frequency, self._min_word_frequency * self._is_acuity
             )
-            if self._has_filter:
+            if self._has_filter and self._is_acuity:
                 is_untrained = ~self.trained_terms.confirm_terms(features.word_terms[:, 0])
             for row, words in _list_terms(features, is_untrained, WordKind.RARE).items():
                 if has_unread_clause(join_words(notes[row]).lower(), set(words)):
@@ -197,7 +197,7 @@ class FamiliarityTest:
         tolerances = np.minimum(_MAX_FORM_DEVIATION * ambiguous, self._min_term_frequency)
         is_denied = np.abs(frequencies - ambiguous) <= tolerances
         is_denied &= ambiguous > max(self._max_collision_frequency, self._min_emergency_frequency)
-        is_denied |= self.trained_terms.find_unreported_findings(features)
+        is_denied |= self.trained_terms.find_unreported_findings(features) & self._is_acuity
         words = features.list_words(is_denied & (features.polarities == AFFIRMED))
         return [(row, word) for row, word in words if word not in FUNCTION_WORDS and WORD_PATTERN.match(word)]
 

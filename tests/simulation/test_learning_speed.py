@@ -1,4 +1,4 @@
-"""Thirty clinics learn more slowly under masks. The notes are synthetic."""
+"""Thirty clinics learn as fast under masks as release 0.2.2 did without. The notes are synthetic."""
 
 import pytest
 
@@ -6,19 +6,15 @@ from benchmarks.quality.datasets import generate_dataset
 from benchmarks.quality.federated import create_network, score_network
 from peermoe.model import registry
 from peermoe.simulation.network import Settings
-from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 # In percent, as docs/performance.md lists it for this scenario.
 RELEASE_0_2_2_ACCURACY = 73.5
 
 
 @pytest.mark.exhaustive
-@mark_known_bug("A network of a few dozen clinics learns more slowly than with 0.2.2")
 def test_thirty_clinics_reach_the_accuracy_of_release_0_2_2_in_ten_rounds():
     clinics = generate_dataset("first", "skew", 30, 0).clinics
     network = create_network(registry.create_spec("builtin", tuple("12345")), clinics, "usage", Settings())
     for round_number in range(1, 11):
         network.run_round(fits_personal_parts=round_number == 10)
-    assert (accuracy := score_network(network, clinics)["accuracy"]) > RELEASE_0_2_2_ACCURACY - 5
-    with expect_known_bug():
-        assert accuracy > RELEASE_0_2_2_ACCURACY - 1
+    assert score_network(network, clinics)["accuracy"] > RELEASE_0_2_2_ACCURACY - 1
