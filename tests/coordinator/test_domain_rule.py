@@ -261,3 +261,18 @@ def test_revocation_waits_for_an_absent_clinic_that_may_have_the_last_seed(name,
     network.send_event(events.RevocationRequested(name, keeps_contributions=True))
     network.advance_time(60)
     assert not network.list_records(records.NodeRevoked)
+
+
+def test_merge_waits_for_the_owner_of_an_envelope():
+    network, authors = MaskedNetwork(6, domains="xxyzyz"), ["c0", "c4", "c5"]
+    network.announce_experts(authors)
+    declaration = save_with_third_envelope(network)
+    stop_clinics(network, "c0", "c1")
+    for author, names in (("c4", ["c2", "c3", "c1"]), ("c5", ["c2", "c3", "c1"])):
+        masked = network.declare_contribution(author, names, key_hints=list_key_hints(network, names))
+        network.report_shares(author, masked, [0, 1])
+    assert list_assigned_shares(network) == {("c3", 2)}
+    network.report_shares("c0", declaration, [2])
+    assert [sorted(batch) for batch in network.list_planned_batches()] == [
+        [f"{name}:0:0" for name in authors]
+    ]

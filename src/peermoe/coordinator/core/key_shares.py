@@ -36,13 +36,14 @@ def is_protected(context: Context, pending: Pending, keepers: Keepers) -> bool:
     )
 
 
-def needs_outbound_author(context: Context, pending: Pending) -> bool:
-    """Whether it can be unmasked only with its live author, to which no opener can connect."""
+def needs_further_keeper(context: Context, pending: Pending) -> bool:
+    """Whether an opener lacks a seed that an outbound author, or the owner of an envelope, can provide."""
     fleet, author = context.fleet, pending.record.clinic
-    if author in fleet.inbound_names:
-        return False
     keepers = find_keepers(context, pending, fleet.is_live)
-    return bool(keepers.pop(author, None)) and not can_unmask(keepers.values())
+    has_outbound_author = author not in fleet.inbound_names and bool(keepers.pop(author, None))
+    return not can_unmask(keepers.values()) and (
+        has_outbound_author or bool(keepers and _list_envelope_owners(context, pending))
+    )
 
 
 def request_share(context: Context, pending: Pending, attempt_count: int) -> list[str]:

@@ -32,7 +32,7 @@ from peermoe.coordinator.core.attempts import (
 from peermoe.coordinator.core.batches import EarlyBatches, list_openable_contributions, plan_batches
 from peermoe.coordinator.core.carried import Remainders, find_remainders
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.key_shares import needs_outbound_author, request_share
+from peermoe.coordinator.core.key_shares import needs_further_keeper, request_share
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
 from peermoe.ledger.records import MergedContribution, VersionCommitted
@@ -111,6 +111,7 @@ class MergeTracker:
 
     def list_awaited_clinics(self) -> set[str]:
         authors = {pin.clinic for lineage in self._retries for pin in self._list_author_only_pins(lineage)}
+        authors = set(filter(self._context.fleet.is_live, authors))
         return authors.union(*(merge.attempt.roots for merge in self._merges.values()))
 
     def list_merging_lineages(self) -> set[int]:
@@ -171,20 +172,23 @@ class MergeTracker:
         """Return False if no author is asked for a copy."""
         context, upload_times_s = self._context, []
         for pin in filter(self._request_author_copy, self._list_author_only_pins(request.lineage)):
-            megabits = context.holdings.get_reports(pin).size / BYTES_PER_MEGABIT
-            upload_times_s.append(megabits / context.fleet.members[pin.clinic].uplink_mbps)
+            reports = context.holdings.get_reports(pin)
+            senders = map(context.fleet.members.__getitem__, filter(context.fleet.is_live, reports))
+            upload_times_s.append(
+                reports.size / BYTES_PER_MEGABIT / min(item.uplink_mbps for item in senders)
+            )
         if upload_times_s:
             deadline = context.fleet.now + STALL_S + max(upload_times_s)
             self._retries[request.lineage] = deadline, partial(self._send_plan, request, False)
         return bool(upload_times_s)
 
     def _list_author_only_pins(self, lineage: int) -> list[Pin]:
-        """Return the saved contributions that no merge can read until their live author sends them again."""
+        """Return the saved contributions that no merge can read until a live keeper sends them again."""
         context, is_live = self._context, self._context.fleet.is_live
         pins = []
         for item in self._state.lineages[lineage].pending.values():
             if item.record.masking:
-                is_needed = needs_outbound_author(context, item)
+                is_needed = needs_further_keeper(context, item)
             else:
                 is_needed = not any(map(is_live, item.holders)) and [item.record.clinic] == list(
                     filter(is_live, context.holdings.get_reports(get_pending_pin(item)))
