@@ -37,10 +37,12 @@ class AliasedExpert(torch.nn.Module):
         self.first, self.second = torch.nn.Linear(8, 8), torch.nn.Linear(8, 8)
         if alias == "parameter":
             self.second.weight.data = self.first.weight.data.t()
+        # The probe keeps its values.
+        self.register_buffer("mask", torch.ones(8, dtype=torch.bool))
         self.view = self.first.weight.detach() if alias == "attribute" else torch.eye(8)
 
     def forward(self, hidden):
-        return (self.second(self.first(hidden)) @ self.view)[:, :2]
+        return (self.second(self.first(hidden * self.mask)) @ self.view)[:, :2]
 
 
 @pytest.mark.parametrize("alias", ["parameter", "attribute", None])

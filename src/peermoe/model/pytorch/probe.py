@@ -40,7 +40,10 @@ def compute_fingerprint(declaration: Declaration, module: BoundModule) -> Finger
 
 def detect_expert_aliases(declaration: Declaration, declared: Fingerprint | None) -> bool:
     """Whether the module computes other logits once each expert tensor has a storage of its own."""
-    (module := BoundModule(declaration)).clear_experts()
+    module = BoundModule(declaration)
+    slots = (slot for expert in range(module.expert_count) for slot in module.groups[expert].values())
+    for tensor in {slot.tensor for slot in slots if slot.unregistered_tensor is None}:
+        tensor.data = tensor.data.clone()
     separated = compute_fingerprint(declaration, module)
     module.clear_experts()
     if not (declared and separated and declared.outputs and separated.outputs):
