@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermoe.ledger.stored_copy import read_stored_state
 from tests.enrolment.test_credentials import deployment, wait_for_witnesses  # noqa: F401
 from tests.support.cluster import COORDINATOR
 from tests.support.commands import wait_until
@@ -13,6 +14,11 @@ pytestmark = pytest.mark.long_fault
 def create_split_claims(deployment):  # noqa: F811
     deployment.start_founders(3)
     wait_until(lambda: len(deployment.read_ledger("node_enrolled")) == 6)
+    # A claim from a copy that predates the witness's enrolment is void, and the copy is written with a delay.
+    sequence, directory = deployment.get_json(COORDINATOR, "/v1/status")["sequence"], deployment.directory
+    wait_until(
+        lambda: (state := read_stored_state(directory / COORDINATOR / "state")) and state.sequence >= sequence
+    )
     deployment.create_standby()
     for name in (COORDINATOR, *deployment.clinic_names[1:3]):
         deployment.kill_node(name)
