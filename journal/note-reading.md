@@ -8,6 +8,7 @@ The terms of stored weights must keep their meaning, so the new terms belong to 
 ## Vital signs
 
 The reader of columns now also reads networks without any. A value moves to an implicit column with fixed levels, so no encoder sees its spelling. Fixed levels need no shared statistics.
+Their labels had counted as known words, so removing them made a detailed note unfamiliar. Each moved value now counts as one.
 
 | Monotonicity | Result |
 |---|---|
@@ -36,6 +37,11 @@ A filter that refuses 99% would need about 3.5 times the bits, and so 9,000 more
 
 To test real prose, NEISS's dispositions were relabelled as acuities 2 and 3. The first lists doubled its abstentions, from 1.6% to 3.0% (`blue bead`, `air mattress`, `closing curtains`, drug names).
 After changes made on every second test note, that half had 1.7%, mostly for rare emergency terms.
+
+## Line breaks
+
+A break is a wrap if the line is visibly incomplete, or if it is full at the note's width. Short lines are as often a list, and joining those would extend a denial, so they stay apart.
+Of 800 notes of each generator and of NEISS, at most 0.6% read differently when wrapped at 60 or 72 characters, and 2 to 13% at 20 to 40. The difference is a full stop.
 
 ## Results
 

@@ -5,6 +5,7 @@ import pytest
 from peermoe.text import TextFilter, Vocabulary, normalise_text
 from peermoe.text.negation import NEGATED
 from peermoe.text.parsed_text import ParsedText
+from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
 def list_negated_words(text):
@@ -51,5 +52,17 @@ def test_divided_phrase_is_joined(text):
     assert normalise_text(text) == text.replace("\n", " ")
 
 
+def test_wrapped_prose_without_punctuation_is_joined():
+    text = "81YOM FROM THE NURSING HOME\nROLLED OUT OF BED STRIKING HIS\nHEAD ON THE NIGHT STAND"
+    assert normalise_text(text) == text.replace("\n", " ")
+
+
 def test_hyphenated_word_is_joined():
     assert normalise_text("unrespon-\nsive") == "unresponsive"
+
+
+@mark_known_bug("A note that is wrapped at under 60 characters can read differently")
+def test_short_wrapped_note_is_joined():
+    """`high sugars` above `overnight cough` has the same shape, and is a list."""
+    with expect_known_bug():
+        assert normalise_text("sudden tearing chest\npain") == "sudden tearing chest pain"

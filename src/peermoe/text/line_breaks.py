@@ -35,14 +35,14 @@ _OPEN_ENDING_PATTERN: Final = re.compile(
 _NEGATED_CLAUSE_PATTERN: Final = re.compile(
     r"\b(?:no|not|nil|neg|negative|without|denie[sd])\b[^.;|]*$", re.I
 )
-_PROSE_PATTERN: Final = re.compile(r"[.,;|] \S")
+_PROSE_PATTERN: Final = re.compile(r"[.,;|] \S|\b(?:the|a|and|was|when|while|his|her)\b", re.I)
 _NUMBER_ROW_PATTERN: Final = re.compile(r"[\d./%:]++(?:[ |,;-]++[\d./%:]++)+")
 _WORD_PATTERN: Final = re.compile(r"[^\W\d]+(?:'[^\W\d]+)?")
 _EMERGENCY_PAIRS: Final = frozenset(
     term for term in EMERGENCY_TERMS if " " in term and not term.startswith("no ")
 )
-# The shortest widths at which text is taken as wrapped: if all of several lines are full, if it has
-# punctuation, and otherwise. Shorter lines are more often a list.
+# The shortest widths at which text is taken as wrapped: if all of several lines are full, if it is
+# prose, and otherwise. Shorter lines are more often a list.
 _MIN_WIDTHS: Final = (18, 38, 58)
 # Bounds the searches at the end of a line.
 _MAX_ENDING_LENGTH: Final = 80

@@ -66,3 +66,9 @@ def test_critical_value_that_is_not_read_is_reported():
     normal = ["VS: 70 120/80 16 98%", "MAP 90", "GCS E4V5M6", "trouble breathing 2 minutes ago"]
     _, reports = NoteFilter(Vocabulary(), (), True, ImplicitCells.MOVED).read_notes(critical + normal)
     assert [row for row, report in reports.items() if report.unread_columns] == list(range(len(critical)))
+
+
+def test_moved_vital_signs_still_make_a_text_familiar():
+    predict_labels = train_network([("cough today. HR 80 RR 16", 4), ("chest pain today. HR 124 RR 22", 0)])
+    text = "crushing chest pain radiating left arm diaphoretic nauseous clammy"
+    assert predict_labels([text, f"{text}. HR 124 RR 22 BP 120/80"]) == [None, "1"]

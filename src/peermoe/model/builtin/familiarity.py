@@ -288,13 +288,17 @@ class FamiliarityTest:
         own_terms = np.setdiff1d(terms.slice_rows(0, 1).hashes, terms.slice_rows(1, 2).hashes)
         return float(self._estimate_frequencies(own_terms).min()) if len(own_terms) else 0.0
 
-    def detect_unfamiliar_texts(self, features: Features, is_filtered: bool) -> NDArray[np.bool_]:
+    def detect_unfamiliar_texts(
+        self, features: Features, is_filtered: bool, moved_counts: Sequence[int] | int = 0
+    ) -> NDArray[np.bool_]:
+        """A vital sign that has moved out of a text is as much evidence as a known word."""
         assert isinstance(features, ParsedFeatures)
         hashes, starts = features.words.hashes, features.words.offsets[:-1]
         is_unknown = ~self._find_frequent_words(features.word_terms) & (hashes != 0)
         is_content = _FUNCTION_HASHES.take(_FUNCTION_HASHES.searchsorted(hashes), mode="clip") != hashes
         is_known = is_content & ~is_unknown
         scores = np.add.reduceat(self._known_score * is_known + self._unknown_score * is_unknown, starts)
+        scores += self._known_score * np.array(moved_counts)
         is_known[is_known] = self.trained_terms.filter.confirm_terms(features.word_terms[is_known]).all(
             axis=1
         )

@@ -44,6 +44,8 @@ class RoutedNotes:
     routes: Indices
     # Only under top-2 routing.
     second_routes: Indices | None = field(default=None, kw_only=True)
+    # Only in a prediction: how many vital signs and codes have moved out of each text.
+    moved_counts: Sequence[int] | int = field(default=0, kw_only=True)
     # Only in a prediction that is monotonic in the vital signs.
     paths: VitalSignPaths | None = field(default=None, kw_only=True)
 

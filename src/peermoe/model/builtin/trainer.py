@@ -302,7 +302,9 @@ class BuiltinTrainer(SamplingTrainer):
             texts, familiarity, self._options, bool(self.acuity_count)
         ):
             ignored[row] = [*ignored.get(row, ()), entry]
-        return replace(routed, ignored_cells=ignored)
+        is_moved = self._options.revision > 1
+        counts = [0 if isinstance(note, str) else len(note.implicit_cells) * is_moved for note in texts]
+        return replace(routed, ignored_cells=ignored, moved_counts=counts)
 
     def _route_request(self, batch: Texts, shared: Tensors) -> RoutedNotes:
         local_columns, features = self._update_local_columns(shared), batch.features
@@ -367,7 +369,9 @@ class BuiltinTrainer(SamplingTrainer):
         is_empty = (batch.features.terms.lengths == 1) & ~(is_measured | has_words)
         if familiarity := self._get_familiarity(shared):
             is_filtered = self._spec.vocabulary.is_closed if self._spec.vocabulary else True
-            is_unfamiliar = familiarity.detect_unfamiliar_texts(batch.features, is_filtered)
+            is_unfamiliar = familiarity.detect_unfamiliar_texts(
+                batch.features, is_filtered, batch.moved_counts
+            )
             reason, is_refused = UNFAMILIAR_TEXT, is_unfamiliar & (has_words | ~is_measured)
         else:
             # Without a shared update there is no gate, and only API contributions can have trained expert 0.

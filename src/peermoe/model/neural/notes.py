@@ -46,6 +46,7 @@ def route_embedded_notes(routed: RoutedNotes, embeddings: Embeddings, shared: Te
         routed.terms,
         routes,
         inputs,
+        moved_counts=routed.moved_counts,
         paths=routed.paths,
     )
 
