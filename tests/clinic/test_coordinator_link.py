@@ -138,6 +138,7 @@ def open_session(link, has_tokens, hello=None):
 async def test_problems_are_counted_without_tokens_and_across_sessions():
     link = CoordinatorLink(CoordinatorDialer(create_endpoint(None)), [])
     link.report_problem("bad_export", "before any session")
+    link.report_problem("catching_up", "no problem before a session")
     for has_tokens in (False, True):
         open_session(link, has_tokens)
         link.report_problem("bad_export", "before the Welcome")

@@ -8,11 +8,11 @@ from peermoe.environment import HOST_ENVIRONMENT
 from peermoe.runtime.tasks import TaskOwner
 
 
-async def test_urgent_job_has_a_higher_cpu_priority_but_never_overlaps_another_job():
+async def test_urgent_job_has_a_higher_cpu_priority_but_never_overlaps_another_job(tmp_path):
     link = SimpleNamespace(report_problem=None)
     genesis = SimpleNamespace(model=SimpleNamespace(labels="12345"))
     context = SimpleNamespace(tasks=TaskOwner(), link=link, environment=HOST_ENVIRONMENT, genesis=genesis)
-    config = SimpleNamespace(train=True, data_directory=None)
+    config = SimpleNamespace(train=True, data_directory=None, state_directory=tmp_path)
     training = Training(context, SimpleNamespace(experts=[]), None, None, None, config, None)
     has_second_started = threading.Event()
 

@@ -271,7 +271,9 @@ class CoordinatorLink:
 
     def report_problem(self, code: str, message: str) -> None:
         logger.warning("%s: %s", code, message)
-        self.send_message(Problem(code, message[:500]))
+        # A clinic without a session is expected to be catching up.
+        if self.connection or code != "catching_up":
+            self.send_message(Problem(code, message[:500]))
 
     def reach_point_after_send(self, point: CrashPoint) -> None:
         if point in armed_points:
