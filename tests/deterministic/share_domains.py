@@ -57,12 +57,6 @@ class ShareDomains:
         """Count the domains besides the author's that have an inbound member, whether or not it runs."""
         return self.count_domains([author, *filter(self.share_keys.get, self.share_keys)]) - 1
 
-    def can_save(self, author):
-        """Whether the other inbound members span two domains. Otherwise the author's work has to wait."""
-        return (
-            self.count_domains(name for name, key in self.share_keys.items() if key and name != author) >= 2
-        )
-
     def record_opening(self, clinic, round_number):
         """From now on, the clinic's holders must respect the domains as of that round's opening."""
         self._known_sequences[clinic] = self._opening_sequences[round_number]

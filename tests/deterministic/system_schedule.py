@@ -408,7 +408,12 @@ class SystemSchedule:
         if not durability.is_fully_replicated(self):
             return "a version lacks two holders"
         for node in members:
-            if node.service.author.core.submissions and self.oracle.privacy.domains.can_save(node.name):
+            # Unless the other inbound members span two domains, its work has to wait.
+            holders = [other.name for other in members if other is not node and other.config.listen_address]
+            if (
+                node.service.author.core.submissions
+                and self.oracle.privacy.domains.count_domains(holders) >= 2
+            ):
                 return f"{node.service.author.core.submissions[0].declaration} of {node.name} has no answer"
             for expert in self.genesis.initial_digests:
                 head = self.oracle.get_head(self.oracle.assignments.get((node.name, expert), expert))

@@ -424,7 +424,9 @@ class ClinicNode:
                 evidence=self._create_evidence(omits_known=True),
                 capacity_bytes=self._capacity_bytes,
                 models_digest=compute_models_digest(context.genesis),
-                share_key=self.holder.share_key if config.listen_address else None,
+                share_key=self.holder.share_key
+                if config.listen_address and context.genesis.is_masked
+                else None,
             ),
             self._create_evidence,
         )
