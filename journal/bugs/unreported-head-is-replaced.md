@@ -7,4 +7,4 @@ The coordinator listed the head as lost, and had restored no copy after 90 s. Wi
 
 **Fix.** When a head first appears lost, the coordinator asks every clinic with `FindHeads`. One that has it answers at once, and repair copies it from there. It costs one small message to each clinic, only after such a loss.
 
-**Test.** `tests/deterministic/test_unreported_head.py`.
+**Test.** `tests/coordinator/test_unreported_head.py`.

@@ -57,6 +57,10 @@ class ReadConfirmation:
                 is_optional
                 and ledger.is_throttled
                 and not await ledger.changed.wait_until(predicate, STALL_S)
+                # Tokens are not the cause if the witnesses that got their calls are silent.
+                and ledger.membership.has_majority(
+                    ledger.connections.keys() - ledger.list_stalled_witnesses()
+                )
             ):
                 raise NoTokensError()
             if not await ledger.wait_for_witnesses(ledger.changed, predicate, STALL_S):
