@@ -16,6 +16,8 @@ from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
 from peermoe.serving.versions import ServedVersion
 
+SPEC = Mock(labels=["even", "odd"], columns=(), fhir_sources=(), get_columns=tuple)
+
 
 class ParityModel:
     """Routes every text to expert 0, and labels it by the parity of its number. 13 makes it wait."""
@@ -27,7 +29,7 @@ class ParityModel:
 
     async def select_bundle(self):
         versions = {e: ServedVersion(e, version, "", bytes, {}) for e, version in self.versions.items()}
-        return Bundle(Mock(labels=["even", "odd"]), versions, self, {}, ())
+        return Bundle(SPEC, versions, self, {}, ())
 
     def route_texts(self, texts, shared):
         if "13" in texts:
@@ -73,7 +75,7 @@ async def test_large_chunked_bodies_are_read_one_at_a_time():
 
     model, padding = ParityModel(), b" " * (3 << 20)
     select_model = AsyncMock(return_value=await model.select_bundle())
-    api = PredictionApi(lambda _: Mock(columns=(), get_columns=tuple), model._predictor, select_model)
+    api = PredictionApi(lambda _: SPEC, model._predictor, select_model)
     large = [send_chunked_body(b'{"texts": ["13"]}' + padding) for _ in range(2)]
     await asyncio.to_thread(model.is_waiting.wait)
     assert (await send_chunked_body(b'{"texts": ["2"]}')).status == 200

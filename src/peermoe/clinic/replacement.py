@@ -2,6 +2,7 @@
 
 import logging
 
+import msgspec
 import numpy as np
 
 from peermoe.blobs.codec import Buffer
@@ -23,6 +24,7 @@ from peermoe.ledger.models import set_model
 from peermoe.ledger.records import NetworkCreated, format_expert
 from peermoe.model.conversion import convert_tensors
 from peermoe.model.protocol import FROZEN
+from peermoe.model.registry import PACKAGED_MODELS
 from peermoe.protocol.control import (
     CheckModel,
     Conversion,
@@ -80,8 +82,13 @@ class ModelPreparation:
             await self._worker.run_function(self._check_exports, storage, snapshot)
 
     async def convert_versions(self, request: ConvertVersions) -> Conversions:
-        context, conversions = self._context, []
-        storage = await self.load_model(set_model(context.genesis, request.model))
+        context, config, conversions = self._context, self._config, []
+        has_code = config.model_factory or config.other_model_factories
+        if has_code and request.model.spec.name not in PACKAGED_MODELS:
+            # A storage peer runs a custom model's code only here, for the initial weights.
+            config = msgspec.structs.replace(config, role="clinic")
+        genesis = set_model(context.genesis, request.model)
+        storage = await self._worker.run_function(_load_storage, config, genesis)
         for head in request.heads:
             is_trained = (
                 context.genesis.model.is_restored

@@ -715,7 +715,8 @@ class LedgerState(msgspec.Struct, kw_only=True):
             chain.pending.clear()
             chain.batches.clear()
             chain.min_base_version = record.version
-            self.promotions.rollback_round = record.round
+            if self.promotions.default:
+                self.promotions.rollback_round = record.round
         if record.replaces_model:
             # Neither a rollback to a round nor a lost head may restore weights of the previous model.
             chain.ancestry = []

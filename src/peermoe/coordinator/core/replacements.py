@@ -153,4 +153,8 @@ def _request_conversions(
         key=lambda name: -fleet.members[name].uplink_mbps,
     )
     call = ConvertVersions(model, list(map(context.heads.describe_head, lineages)), keeps_weights)
-    return events.RequestConversions(call, fleet.domains.spread_names(names))
+    # A storage peer may lack the code that computes the initial weights of an unseeded model.
+    last_names = () if model.spec.seeded else context.state.domains.storage_peers
+    return events.RequestConversions(
+        call, sorted(fleet.domains.spread_names(names), key=last_names.__contains__)
+    )
