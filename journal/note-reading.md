@@ -65,7 +65,8 @@ Simulator, one run each, on seeds that chose nothing. Percent of the test notes;
 
 - A small network of short complaints abstains more, on those that no clinic has twice: `short of breath`, `racing heart`, `passed out`. They got the label of the prior. With shorter lists, another seed lost 0.2 points.
 - A note with five vital signs takes 380 microseconds in a batch instead of 66, two thirds of it in the reader, and a single prediction 3.0 ms instead of 1.1 (CPU time, on a loaded machine).
-- A network whose notes have tripled since its gate was fitted is 1.5 points below a new one on average, instead of 0.3, although it is 2 points better than before. Weaker priors gained nothing. A refit at threefold growth left 0.6, but only moves the limit.
+- After 3.3-fold growth, 12 clinics were 1.6 points below a new network (six seeds; 0.3 before, five seeds), because the new one had gained more. Weaker priors gained nothing. Revision 2 therefore refits the gate at threefold growth instead of fourfold, which left 0.6.
+  That reroutes a growing network's notes sooner, and growth just below threefold was not measured.
 
 ## The transformer's personal fit
 

@@ -160,7 +160,9 @@ def test_unrepresentative_validation_notes_do_not_cause_underfitting():
     assert result["accuracy"] >= max(accuracy for _, accuracy, *_ in result["curve"]) - 1.5
 
 
-def test_growing_network_weakens_its_priors_and_approaches_a_new_network():
+@pytest.mark.parametrize("revision", [1, 2])
+def test_growing_network_weakens_its_priors_and_approaches_a_new_network(revision):
+    """This growth restarts the schedule of revision 2, and only weakens the priors of revision 1."""
     dataset = generate_dataset("first", "skew", 12, 2)
     initial_clinics = [
         dataclasses.replace(
@@ -169,8 +171,7 @@ def test_growing_network_weakens_its_priors_and_approaches_a_new_network():
         for clinic in dataset.clinics
         for count in [len(clinic.train_texts) * 3 // 10]
     ]
-    # Under revision 2, the gate that was fitted to few notes causes most of the difference, not the priors.
-    spec = create_spec(dataset.labels, options={"revision": 1})
+    spec = create_spec(dataset.labels, options={"revision": revision})
     network = create_network(spec, initial_clinics, DEFAULT_STRATEGY, Settings())
     for _ in range(18):
         network.run_round()
@@ -178,7 +179,7 @@ def test_growing_network_weakens_its_priors_and_approaches_a_new_network():
         network.trainers[clinic.name].set_notes(clinic.train_texts, clinic.train_labels.tolist())
     for _ in range(30):
         network.run_round()
-    expected = run_product(dataset, 30, revision=1)["accuracy"]
+    expected = run_product(dataset, 30, revision=revision)["accuracy"]
     assert score_network(network, dataset.clinics)["accuracy"] > expected - 1.5
 
 

@@ -16,8 +16,9 @@ from peermoe.model.builtin.spec import GENERAL_EXPERT, Options, read_options
 from peermoe.model.builtin.statistics import BATCH_TENSORS, MAX_VALIDATION_NOTE_COUNT, get_update_shapes
 from peermoe.model.protocol import ModelSpec, Shapes, Tensors, UpdateSummary, Vector
 
-# A sample this many times larger than the first one refits the gate and restarts the schedule.
-_RESTART_GROWTH: Final = 4.0
+# A sample this many times larger than the first one refits the gate and restarts the schedule. By revision:
+# a new network of revision 2 gains more from its notes; see journal/note-reading.md.
+_RESTART_GROWTHS: Final = {1: 4.0, 2: 3.0}
 # A delta's norm is cut to this multiple of the sample's median.
 _CLIP_RATIO: Final = 3.0
 # The same for the norm, per note, of a statistic. Honest clinics differ more in those.
@@ -140,7 +141,7 @@ class BuiltinAggregator:
             result[name] = shared[name] + (estimate - shared[name]) / np.float32(min(update_count + 1, 4))
 
         start_note_count = float(shared["start_note_count"][0]) if update_count else sample.note_count
-        if sample.note_count > _RESTART_GROWTH * start_note_count:
+        if sample.note_count > _RESTART_GROWTHS[self._options.revision] * start_note_count:
             update_count = -1
             result |= {"has_new_words": np.zeros(1, np.float32)} if "has_new_words" in shared else {}
         elif "prototypes" in gate_tensors:

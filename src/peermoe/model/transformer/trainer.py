@@ -64,7 +64,7 @@ _MAX_TERM_NOTE_COUNT: Final = 1024
 # The encoder's time grows with the length of the notes, so it gets fewer of those above this mean.
 _MAX_MEAN_CHARACTER_COUNT: Final = 150
 # The learning rate falls linearly between these counts of shared updates, to this share. The count starts
-# again when the network's notes have grown fourfold, and falls back when they have a new topic.
+# again when the network's notes have grown threefold, and falls back when they have a new topic.
 _ANNEALING_UPDATE_COUNTS: Final = (20, 40)
 _FINAL_RATE_SHARE: Final = 0.1
 # A merge of four or more contributions doubles their mean.
