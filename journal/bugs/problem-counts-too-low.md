@@ -9,6 +9,6 @@ The interval is a hundred times the CPU time of the last idle listing, and that 
 **Fix.** A `Problem` has a count, which adds up while it waits, also across sessions. A waiting `approval_lost` is sent before the `ApprovedServed` that resolves it, because it could otherwise
 arrive later and stay in `status`. The poll interval follows the cheapest of the last three listings. A problem in a frame that is lost with its connection is still not counted.
 
-The other messages that replace each other are a delta's `Declare` and `RequestHeads`, whose senders repeat them. The other tests that read `problem_counts` need one occurrence, or none.
+The other messages that replace each other are a delta's `Declare` and `RequestHeads`, whose senders repeat them. Three fault tests read a count at once, although its message may wait for tokens, and now wait for it.
 
 **Tests.** `tests/clinic/test_coordinator_link.py`, `tests/clinic/test_ingestion.py`. The test that failed is unchanged.

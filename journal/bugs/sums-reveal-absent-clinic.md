@@ -28,6 +28,7 @@ and is large where the update is. The synthetic trainer reads no notes and gets 
 An update's norm grows by 15% (calculated). The cost for a custom model was not measured.
 
 **What remains.** The factors average out, so many rounds with a clinic and many without it still show its mean update. Any training that depends on a clinic's notes has that, and only differential privacy bounds it.
-The shared parts' updates are counts and statistics, and get no factors.
+The shared parts' counts and statistics get no factors, so two rounds still show an absent clinic's term frequencies.
+The first fix omitted the shared weights too, and a second tester recovered their update at a cosine of 0.95 to 0.97.
 
 **Tests.** `tests/privacy/test_sum_difference.py`. The test that compares the simulator with a cluster now gives both the same factors, and keeps its tolerance.

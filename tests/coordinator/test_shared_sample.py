@@ -7,7 +7,7 @@ from peermoe.coordinator.core.shared_sample import choose_sample
 from peermoe.protocol.control import Health
 
 
-@pytest.mark.parametrize("idle_health", [Health("1"), Health("1", note_count=0, is_training=True)])
+@pytest.mark.parametrize("idle_health", [Health("1"), Health("1", note_count=4, is_training=True)])
 def test_sample_has_every_trainer_before_any_other_clinic(idle_health):
     trainer_health = Health("1", note_count=100, is_training=True)
     members = [

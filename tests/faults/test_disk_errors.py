@@ -32,7 +32,7 @@ def test_full_disks_refuse_new_work_and_keep_what_is_saved(start_tracer_cluster)
     # Three holders have room for three blobs each beside a merge, which is at most four contributions.
     assert 1 <= len(saved) <= 4
     assert refusals in ([(503, "peers_unreachable")], [(503, "disk_full")])
-    assert cluster.get_problem_count("disk_limit") > 0
+    wait_until(lambda: cluster.get_problem_count("disk_limit") > 0)
     assert not cluster.list_records("contribution_saved", contribution_id=tracer.contribution_id)
 
     cluster.run_round()
@@ -75,7 +75,7 @@ def test_writes_fail_on_a_holder_that_is_also_a_witness(cluster):
     with fail_writes(cluster.get_pid(faulty_node)):
         assert faulty_node not in cluster.save_contribution(author, expert).receipt["holders"]
         check_promises(cluster, expert)
-    assert cluster.get_problem_count("disk_full") > problem_count
+    wait_until(lambda: cluster.get_problem_count("disk_full") > problem_count)
 
     # Without two other witnesses, a commit needs this one to have caught up.
     paused_names = [name for name in cluster.witness_host_names if name != faulty_node][:2]

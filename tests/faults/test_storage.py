@@ -45,7 +45,7 @@ def test_corrupt_contribution_is_detected_when_read(cluster):
 
     # Only the author's copy is left, and repair takes it from there.
     check_promises(cluster, tracer.expert)
-    assert cluster.get_problem_count("corrupt_blob") > problem_count
+    wait_until(lambda: cluster.get_problem_count("corrupt_blob") > problem_count)
 
 
 def test_corrupt_head_is_detected_at_start_and_repaired(cluster):

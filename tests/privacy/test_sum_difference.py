@@ -5,10 +5,11 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.blobs.update_codec import UpdateCodec, randomise_shared_update
 from peermoe.clinic.training import Training
 from peermoe.model.basis import VersionTensors
-from peermoe.model.protocol import ExpertUpdate, ModelSpec
+from peermoe.model.builtin.trainer import BuiltinTrainer
+from peermoe.model.protocol import ExpertUpdate, ModelSpec, SharedUpdate
 from peermoe.serving.versions import ServedVersion, Snapshot
 
 SHAPE = (64, 64)
@@ -56,3 +57,11 @@ async def test_noise_keeps_the_mean_and_gives_untrained_coordinates_no_weight():
     mean = np.mean([encode_delta(delta) for _ in range(200)], axis=0)
     assert np.linalg.norm(mean - expected) < 0.06 * np.linalg.norm(expected)
     assert not mean[np.flatnonzero(delta.reshape(-1) == 0)].any()
+
+
+def test_shared_weights_get_random_factors_and_shared_statistics_none():
+    update = SharedUpdate(dict.fromkeys(("linear", "note_counts"), np.ones(SHAPE, np.float32)), 10)
+    first, second = (randomise_shared_update(BuiltinTrainer, update, seed).tensors for seed in (b"1", b"2"))
+    assert (first["note_counts"] == 1).all()
+    assert first["linear"].mean() == pytest.approx(1, abs=0.05)
+    assert (first["linear"] - second["linear"]).std() > 0.7

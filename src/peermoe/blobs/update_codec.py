@@ -4,6 +4,7 @@ Under `lowrank`, trainers' coordinates and API deltas are summed and rounded sep
 bound of an API delta does not depend on the trainers.
 """
 
+import dataclasses
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -45,7 +46,7 @@ from peermoe.blobs.released import ReleasedDecoder
 from peermoe.blobs.sections import EncodedContribution, EncodedSum, Sections, decode_message
 from peermoe.model.factors import Coordinates
 from peermoe.model.layout import Layout
-from peermoe.model.protocol import ModelSpec, Vector
+from peermoe.model.protocol import ModelSpec, SharedUpdate, Trainer, Vector
 
 # No model's update is this large. The limit depends on nothing but the delta, so a refusal is final.
 MAX_ROOT_MEAN_SQUARE: Final = 256.0
@@ -73,6 +74,15 @@ class UpdateSum:
         if len(values) != (length := len(self.coordinates[generation])):
             raise ValueError(f"the blob has {len(values)} coordinates, expected {length}")
         self.coordinates[generation] += np.multiply(values, factor, dtype=np.float64)
+
+
+def randomise_shared_update(trainer: Trainer, update: SharedUpdate, noise_seed: bytes) -> SharedUpdate:
+    """Give random factors to the trainer's `shared_delta_names`. Its other tensors are statistics."""
+    tensors = dict(update.tensors)
+    for name in tensors.keys() & getattr(trainer, "shared_delta_names", ()):
+        tensors[name] = np.array(tensors[name], np.float32, order="C")
+        scale_randomly(tensors[name].reshape(-1), noise_seed + name.encode())
+    return dataclasses.replace(update, tensors=tensors)
 
 
 class UpdateCodec:

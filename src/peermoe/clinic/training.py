@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from peermoe.blobs.merge_rule import MAX_EXAMPLE_COUNT
 from peermoe.blobs.store import compute_digest
+from peermoe.blobs.update_codec import randomise_shared_update
 from peermoe.clinic.context import ClinicContext, report_refusal
 from peermoe.clinic.core.round import Report, Selection
 from peermoe.clinic.health import HealthReporter
@@ -189,7 +190,12 @@ class Training:
         def run_training() -> SharedUpdate | None:
             load_expert = Snapshot(self._model.load_version).load_tensors
             update = self.trainer.train_shared(round_number, shared, load_expert)
-            return update if update and update.example_count >= 1 else None
+            if not (update and update.example_count >= 1):
+                return None
+            if self.has_public_updates:
+                return update
+            noise_seed = self._context.environment.get_random_bytes(SEED_BYTES)
+            return randomise_shared_update(self.trainer, update, noise_seed)
 
         if not self.is_enabled:
             return None

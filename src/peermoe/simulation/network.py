@@ -24,7 +24,7 @@ from peermoe.blobs.merge_rule import (
 )
 from peermoe.blobs.package import PackageCodec, read_generation
 from peermoe.blobs.store import compute_digest
-from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.blobs.update_codec import UpdateCodec, randomise_shared_update
 from peermoe.columns import Note
 from peermoe.ledger.seals import get_min_author_count
 from peermoe.masking.batches import limit_coefficients
@@ -260,17 +260,25 @@ class SimulatedNetwork:
         expert, delta = update.expert, update.delta
         if self._codec.has_coordinates:
             delta = project_delta(self.model.spec, expert, weights, delta)
-        label = f"{self.settings.seed}/{self.round_number}/{clinic}/{expert}"
-        noise_seed = label.encode() if self._is_masked else b""
+        noise_seed = self._create_noise_seed(clinic, expert) if self._is_masked else b""
         blob = self._codec.encode_delta(delta, expert, get_generation(weights), noise_seed=noise_seed)
         return _Contribution(clinic, expert, blob, update.example_count, self.round_number)
+
+    def _create_noise_seed(self, clinic: str, expert: int) -> bytes:
+        return f"{self.settings.seed}/{self.round_number}/{clinic}/{expert}".encode()
 
     def _update_shared(self, live: Sequence[str]) -> None:
         number, layout = self.round_number, self._layout.shared
         sample_size = min(self.aggregator.get_sample_size(number, self.shared), len(live))
         sample = [live[i] for i in sorted(self._generator.choice(len(live), sample_size, replace=False))]
-        results = (self.trainers[c].train_shared(number, self.shared, self._create_loader(c)) for c in sample)
-        if updates := [update for update in results if update]:
+        updates = [
+            randomise_shared_update(self.trainers[clinic], update, self._create_noise_seed(clinic, SHARED))
+            for clinic in sample
+            if (
+                update := self.trainers[clinic].train_shared(number, self.shared, self._create_loader(clinic))
+            )
+        ]
+        if updates:
             tensors = aggregate_updates(self.aggregator, number, self.shared, updates)
             self.shared = layout.view_tensors(layout.build_file(tensors))
             self.peer_bytes += len(self.trainers) * layout.file_size

@@ -28,6 +28,7 @@ from peermoe.errors import RefusalError
 from peermoe.ledger.privacy_budget import is_budget_spent
 from peermoe.ledger.records import RoundClosed, RoundOpened, RoundRequested
 from peermoe.matching.protocol import Matcher, MatchReport, MatchRequest, Move, Split
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.byte_limits import compute_deadline
 from peermoe.protocol.control import Finished, RoundClosing, RoundOpen, Served
 from peermoe.protocol.reports import RoundResult
@@ -43,6 +44,10 @@ class _Closing:
     timer: StragglerTimer
     unfinished: set[str]
     reports: dict[str, MatchReport] = field(default_factory=dict)
+
+
+# One failure is usual after a takeover.
+_MAX_FAILED_PRIVATE_ROUNDS = 2
 
 
 class Scheduler:
@@ -363,6 +368,13 @@ class Scheduler:
             return f"{count} of the {min_clinic_count} clinics that share the noise are live"
         if len(fleet.domains.choose_holders(sorted(filter(fleet.can_accept, fleet.inbound_names)))) < 2:
             return "the round's result needs two holders with room, in different failure domains"
+        # Its clinics report no problems, so only the results show any other cause.
+        failed_count = self._state.round_number - self._state.get_head(SHARED).round
+        if failed_count >= _MAX_FAILED_PRIVATE_ROUNDS and self._requested_round <= self._state.round_number:
+            return (
+                f"the last {failed_count} rounds spent privacy budget without a new version; "
+                "run `peermoe doctor` at the nodes, and then `peermoe round open`"
+            )
         return ""
 
     def _describe_limit(self) -> str:

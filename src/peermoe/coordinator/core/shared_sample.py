@@ -9,10 +9,14 @@ from peermoe.model.aggregation import MIN_TERM_COUNT
 
 # Unmaskers rotate among this share of the clinics, those with the fastest uplinks.
 _UNMASKER_POOL_SHARE = 0.1
+# With fewer, the shipped trainers send no shared update by default.
+_MIN_NOTE_COUNT = 5
 
 
 def _may_train(member: Member) -> bool:
-    return member.health is None or (member.health.is_training and member.health.note_count != 0)
+    if (health := member.health) is None:
+        return True
+    return health.is_training and (health.note_count is None or health.note_count >= _MIN_NOTE_COUNT)
 
 
 def choose_sample(

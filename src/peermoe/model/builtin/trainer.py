@@ -92,6 +92,7 @@ class _Solution(NamedTuple):
 class BuiltinTrainer(SamplingTrainer):
     has_short_training = True
     has_encoder = False
+    shared_delta_names = ("linear",)
 
     def __init__(self, spec: ModelSpec, clinic: str, options: Options | None = None) -> None:
         self._spec = spec

@@ -107,6 +107,8 @@ class TorchTrainer:
         self._serving_lock = threading.Lock()
         # Tokenisers are often not thread-safe.
         self._encoding_lock = threading.Lock()
+        slots = self._training.list_slots(SHARED)
+        self.shared_delta_names = [name for name, slot in slots.items() if slot.is_trainable]
         self._initial_personal: Tensors = self._training.read_weights(PERSONAL)
         # Replaced, never changed in place, because predictions read it concurrently.
         self._personal: Tensors = self._initial_personal

@@ -35,6 +35,8 @@ def _select_builtin_weights(load_expert: ExpertLoader) -> ExpertLoader:
 
 
 class BlendedTrainer(TransformerTrainer):
+    shared_delta_names = ("linear",)
+
     def _get_training_mask(self, notes: Notes, shared: Tensors) -> NDArray[np.bool_]:
         return notes.is_uniform & ~notes.get_validation_mask(shared)
 
