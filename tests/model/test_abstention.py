@@ -1,3 +1,4 @@
+import functools
 import itertools
 import re
 from collections import Counter
@@ -54,24 +55,50 @@ def test_four_masked_clinics_answer_the_second_generator_s_notes(tmp_path):
         assert abstention_rate <= 0.01
 
 
-@pytest.mark.parametrize(("source", "is_masked"), [("first", True), ("second", False), ("short", True)])
-def test_a_small_network_answers_its_own_notes_and_abstains_on_other_topics(tmp_path, source, is_masked):
-    is_short = source == "short"
-    clinics = (
-        generate_short_dataset(3, 0, False, 200) if is_short else generate_dataset(source, "skew", 4, 0)
-    ).clinics
-    model = export_model(tmp_path, clinics, 2, is_masked)
+@pytest.fixture(scope="module")
+def train_small_network(tmp_path_factory):
+    @functools.cache
+    def train_network(source):
+        is_short = source == "short"
+        clinics = (
+            generate_short_dataset(3, 0, False, 200) if is_short else generate_dataset(source, "skew", 4, 0)
+        ).clinics
+        model = export_model(tmp_path_factory.mktemp(source), clinics, 2, is_masked=source != "second")
+        return clinics, model, [text for clinic in clinics for text in clinic.test_texts]
+
+    return train_network
+
+
+def check_abstention_rates(source, clinics, texts, is_refused):
     # The model cannot read a note of which the two-note rule has withheld every word, and may abstain on it.
     trained_words = set().union(*map(find_repeated_words, clinics))
-    texts = [text for clinic in clinics for text in clinic.test_texts]
+    assert np.mean(is_refused[[bool(split_words(text) & trained_words) for text in texts]]) <= 0.01
+    assert np.mean(is_refused) <= (0.02 if source == "short" else 0.01)
+
+
+ABSTAINS = mark_known_bug("A small network abstains on more than 1% of its notes")
+
+
+@pytest.mark.parametrize(
+    "source", [pytest.param("first", marks=ABSTAINS), "second", pytest.param("short", marks=ABSTAINS)]
+)
+def test_a_small_network_answers_its_own_notes(train_small_network, source):
+    clinics, model, texts = train_small_network(source)
+    is_refused = model.predict_texts(texts).label_indices == ABSTAINED
+    with expect_known_bug():
+        check_abstention_rates(source, clinics, texts, is_refused)
+
+
+@pytest.mark.parametrize("source", ["first", "second", "short"])
+def test_a_small_network_abstains_only_on_untrained_emergencies_and_other_topics(train_small_network, source):
+    clinics, model, texts = train_small_network(source)
     predictions, labels = model.predict_texts(texts), np.concatenate([c.test_labels for c in clinics])
     # So few notes lack emergencies such as `not rousable`, for which a mild label would be the wrong answer.
     is_under_triaged = (labels < 2) & (predictions.probabilities.argmax(axis=1) >= 2)
     is_under_triaged |= ["not rousable" in text for text in texts]
     is_withheld = np.array([reason == "unreadable_input" for reason in predictions.abstain_reasons])
     is_refused = (predictions.label_indices == ABSTAINED) & ~(is_withheld & is_under_triaged)
-    assert np.mean(is_refused[[bool(split_words(text) & trained_words) for text in texts]]) <= 0.01
-    assert np.mean(is_refused) <= (0.02 if is_short else 0.01)
+    check_abstention_rates(source, clinics, texts, is_refused)
     assert model.predict_texts(BANKING_QUERIES).abstain_reasons.count("unfamiliar_text") >= 44
     assert (
         model.predict_texts(["", " ?! ", "asdf qwer zxcv", "боль в груди"]).abstain_reasons
