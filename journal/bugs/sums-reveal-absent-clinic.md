@@ -29,6 +29,7 @@ An update's norm grows by 15% (calculated). The cost for a custom model was not 
 
 **What remains.** The factors average out, so many rounds with a clinic and many without it still show its mean update. Any training that depends on a clinic's notes has that, and only differential privacy bounds it.
 The shared parts' counts and statistics get no factors, so two rounds still show an absent clinic's term frequencies.
-The first fix omitted the shared weights too, and a second tester recovered their update at a cosine of 0.95 to 0.97.
+The first fix omitted the shared weights too, and a second tester recovered their update at a cosine of 0.95 to 0.97. With factors it is 0.32.
+Those changed the built-in model's accuracy from 52.15 to 52.13 on NEISS, from 81.91 to 81.67 on `skew` and from 80.54 to 80.46 on `conflict`, in one run each on a later commit.
 
 **Tests.** `tests/privacy/test_sum_difference.py`. The test that compares the simulator with a cluster now gives both the same factors, and keeps its tolerance.
