@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 [the manual](../README.md#documentation) describes today's. [bugs/](bugs) has one entry for each cause of bugs. The testers were models.
 
 - [The 2.5-second round](short-round.md)
+- [`revoke` and `leave` give up no last copy](last-copies.md)
 - [Abstention](abstention.md)
 - [Adding witnesses to a running ledger](witness-addition.md)
 - [The approval gate and the upgrade order](approval-gate.md)
@@ -52,6 +53,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Directed schedules after the byte limiter](hourly-directed-schedules.md)
 - [An empty witness does not vote](empty-witnesses.md)
 - [Enrolment, and the witnesses' bootstrap](enrolment.md)
+- [Every part of a note is used or reported](note-reading.md)
 - [Every read of a ledger copy is verified](ledger-damage.md)
 - [Exact sums on the public basis](exact-sums.md)
 - [An expert is trained only where a batch will follow](few-authors.md)
@@ -62,15 +64,15 @@ Each entry records one design decision: the problem, the options with their numb
 - [The final check](final-check.md)
 - [Final refusals, an assumed first norm, and weights by clinic](final-refusals.md)
 - [The fourth final check](final-check-4.md)
-- [Full size and real faults on many machines](multi-machine.md)
 - [The frame path](frame-path.md)
+- [Full size and real faults on many machines](multi-machine.md)
 - [The gate](gate.md)
 - [Heads for everybody, through home relays](relays.md)
 - [Health reporting](health-reporting.md)
 - [The history checker](history-checker.md)
 - [Holders in different failure domains](failure-domains.md)
-- [The hot expert is summed before its last author](early-batches.md)
 - [Holders, groups and distribution](placement.md)
+- [The hot expert is summed before its last author](early-batches.md)
 - [Isolating prediction](prediction-isolation.md)
 - [A key is rotated in two ledger records](key-rotation.md)
 - [Large sites](large-sites.md)
@@ -95,6 +97,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The note generator](note-generator.md)
 - [Notes of experts with too few authors](rare-experts.md)
 - [One delta counts once](duplicate-deltas.md)
+- [One domain rule that does not depend on availability](domain-rule.md)
 - [One limiter for the server's bytes](byte-limiter.md)
 - [One note for each visit](visit-identifiers.md)
 - [One package for migrations, and wire protocol 4](migrations.md)
@@ -110,7 +113,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Reading exports](reading-exports.md)
 - [Reads are confirmed by a majority, not by a clock](confirmed-reads.md)
 - [A recovery from stale witnesses needs consent](stale-recovery.md)
+- [A recovery proves that it has every committed record](recovery-proof.md)
 - [Recovery time of a large network](recovery-time.md)
+- [A release carries all that it needs to read a record](releases-carry-their-model.md)
 - [Release control](release-control.md)
 - [Remainders through splits and rollbacks](remainders.md)
 - [Replacing the model of an enrolled fleet](model-replacement.md)
@@ -118,7 +123,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [Review of assumptions and structure](review.md)
 - [A review of differential privacy, the health record's interfaces and key rotation](privacy-and-ehr-review.md)
 - [Review of the last fixes of 0.4.0](review-of-late-fixes.md)
-- [`revoke` and `leave` give up no last copy](last-copies.md)
 - [Row boundaries](row-boundaries.md)
 - [The second final check](final-check-2.md)
 - [Secure aggregation of shared updates](secure-aggregation.md)
@@ -130,6 +134,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A SQL source is a CSV file that the clinic writes](sql-source.md)
 - [Storage peers](storage-peers.md)
 - [Structured columns](structured-columns.md)
+- [Suspected limits of masks and of the fleet](suspected-limits.md)
 - [The test suite on two cores](test-suite.md)
 - [The third final check](final-check-3.md)
 - [Timings before and after tuning](timings.md)

@@ -51,3 +51,11 @@ def test_command_lines_are_parsed():
         while hasattr(command, "commands"):
             command = command.commands[arguments.pop(0)]
         assert command.make_context(line, arguments).args == []
+
+
+def test_every_expected_failure_is_a_listed_known_issue():
+    sources = "".join(path.read_text() for path in ROOT_DIRECTORY.glob("tests/**/*.py"))
+    titles = set(re.findall(r'mark_known_bug\(\s*"([^"]+)"', sources))
+    readme, page = ((ROOT_DIRECTORY / name).read_text() for name in ("README.md", "docs/known-issues.md"))
+    assert titles
+    assert {title for title in titles if f"- {title}." not in readme or f"| {title} |" not in page} == set()
