@@ -8,4 +8,6 @@
 
 **Fix.** A range of 10 minutes with `for: 2h50m`, the metrics `is_finished` and `last_round_merged_count`, and the rules `PeermoeNothingMerged` and `PeermoeDiskFault`.
 
+A second tester found that the new rule fired in every private network, which trains no expert. The count there is now that of the shared step.
+
 **Test.** `tests/coordinator/test_alerts.py` evaluates the rules with `promtool test rules`.

@@ -63,6 +63,8 @@ def test_budget_is_spent_once_across_an_outage_a_rollback_and_an_old_disk(tmp_pa
 
         spent = wait_for_status(lambda s: (s["round"], s["phase"]) == (1, "waiting"))["privacy_epsilon_spent"]
         assert 0 < spent < 8
+        metrics = cluster.send_request(COORDINATOR, "GET", "/metrics").body.decode()
+        assert "peermoe_last_round_merged_count 1" in metrics
         (tmp_path / "data" / "b" / "test.csv").write_text("other,columns\n1,2\n")
         wait_until(lambda: "bad_export" in cluster.read_log("b"))
         old_disk = cluster.copy_node_state(COORDINATOR)

@@ -94,7 +94,7 @@ def format_fleet(status: Status, fleet: FleetView, *, list_all: bool) -> str:
     lines += format_served_releases(fleet.clinics, list_all)
     if fleet.problem_counts:
         counts = ", ".join(f"{code} {count}" for code, count in sorted(fleet.problem_counts.items()))
-        lines.append(_make_printable(f"Refusals and failures since the start: {counts}"))
+        lines.append(_make_printable(f"Refusals and failures so far: {counts}"))
     listed = [
         clinic
         for clinic in fleet.clinics

@@ -28,6 +28,7 @@ from peermoe.http_api.server import STATUS_BY_CODE, ApiServer
 from peermoe.http_api.tokens import Scope
 from peermoe.ledger.losses import describe_loss
 from peermoe.ledger.records import LossAccepted, Record, encode_record_json
+from peermoe.model.protocol import SHARED
 from peermoe.protocol.reports import FleetView, RoundResult, Status
 
 _PAGE_BYTES = 256 << 10
@@ -137,6 +138,10 @@ class CoordinatorApi:
             result = self._service.results[-1]
             metrics["last_round_duration_seconds"] = result.duration_s
             metrics["last_round_merged_count"] = sum(item.merged_count for item in result.lineages)
+            with contextlib.suppress(RefusalError):
+                # A private network trains no expert, so its shared step counts instead.
+                if (state := self._service.get_view().state).genesis.model.privacy:
+                    metrics["last_round_merged_count"] = state.get_head(SHARED).round >= result.round
             metrics["last_round_server_bytes"] = result.server_bytes
             metrics["last_round_peer_bytes"] = sum(clinic.upload_bytes for clinic in result.clinics.values())
         return metrics

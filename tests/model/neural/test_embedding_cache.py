@@ -85,3 +85,11 @@ def test_note_that_a_large_site_deletes_leaves_the_disk(tmp_path, monkeypatch, r
     assert list_encoded_texts(tmp_path, deleted) == []
     (create_trainer() if restarts else trainer).prepare_notes(remaining, [0, 1] * 19, 5)
     assert list_encoded_texts(tmp_path, deleted) == deleted
+
+
+def test_trainer_deletes_the_records_that_an_earlier_model_has_added(tmp_path):
+    spec = registry.create_spec("neural", ("1", "2"), 400_000)
+    current, earlier = (registry.load_model(spec, cache_directory=tmp_path)._model._cache for _ in range(2))
+    earlier.append_value(key := b"k" * embedding_cache.KEY_BYTES, bytes(768))
+    current.retain_keys(())
+    assert not any(key in path.read_bytes() for path in tmp_path.iterdir())

@@ -6,6 +6,7 @@ The cache is a series of append-only segment files. A record is a key, an embedd
 import contextlib
 import logging
 import threading
+import weakref
 import zlib
 from collections.abc import Container, Iterator
 from pathlib import Path
@@ -106,6 +107,15 @@ class EmbeddingCache:
         for key in self._segments.pop(number):
             if self._segment_by_key.get(key) == number:
                 del self._segment_by_key[key]
+
+
+_open_caches = weakref.WeakValueDictionary[tuple[Path, int], EmbeddingCache]()
+
+
+def open_embedding_cache(path: Path, value_bytes: int) -> EmbeddingCache:
+    """Models share one instance for a directory, because each deletes only the records that it knows."""
+    key = path, value_bytes
+    return _open_caches.get(key) or _open_caches.setdefault(key, EmbeddingCache(path, value_bytes))
 
 
 def _format_segment_name(number: int) -> str:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from peermoe.model.builtin.randomness import CODE_SCALE, create_uniform_array, create_uniform_codes
 from peermoe.model.builtin.spec import GENERAL_EXPERT, INITIAL_SCALE
 from peermoe.model.factors import FactoredMatrix
-from peermoe.model.neural.embedding_cache import EmbeddingCache
+from peermoe.model.neural.embedding_cache import EmbeddingCache, open_embedding_cache
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.model.neural.encoder import Encoder, find_encoder_files
 from peermoe.model.neural.products import ShiftedCodes
@@ -46,7 +46,7 @@ class NeuralModel:
     @cached_property
     def _cache(self) -> EmbeddingCache | None:
         value_bytes = np.dtype(np.float16).itemsize * self._dimension
-        return EmbeddingCache(self._cache_directory, value_bytes) if self._cache_directory else None
+        return open_embedding_cache(self._cache_directory, value_bytes) if self._cache_directory else None
 
     @cached_property
     def _general_codes(self) -> NDArray[np.int8]:
