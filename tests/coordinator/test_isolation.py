@@ -21,3 +21,14 @@ def test_one_of_three_holders_is_isolated_if_the_others_reach_each_other():
 
 def test_outbound_clinics_decide_between_two_equal_sides():
     assert find_isolated_clinics({"a": "cd", "b": "cd", "outbound": "ab"}, list("abcd")) <= {"a", "b"}
+
+
+def test_largest_domain_is_isolated_if_two_others_reach_each_other():
+    get_domain = dict(zip(INBOUND, "xyzzz", strict=True)).__getitem__
+    assert find_isolated_clinics({"a": "cde", "b": "cde"}, INBOUND, get_domain) == set("cde")
+    assert find_isolated_clinics({"a": "bcde", "b": "cde"}, INBOUND, get_domain) == set("ab")
+
+
+def test_smaller_of_two_domains_is_isolated():
+    get_domain = dict(zip(INBOUND, "xxzzz", strict=True)).__getitem__
+    assert find_isolated_clinics({"a": "cde", "b": "cde"}, INBOUND, get_domain) == set("ab")

@@ -61,6 +61,18 @@ def test_other_regions_keep_training_and_status_names_the_third(network, inject_
     assert any(text.startswith("No node of the domain west can hold") for text in warnings)
 
 
+@pytest.mark.parametrize("added_peer_count", [1, 2, 5])
+def test_other_regions_keep_training_while_the_largest_is_cut_off(added_peer_count):
+    links = LINKS + added_peer_count * [Link(1000, 1000, True, "west", "storage")]
+    with open_network(0, 6, links=links, settings=SETTINGS) as network:
+        names = cut_off_west(network)
+        network.run_round(lambda _: names)
+        for _ in range(2):
+            network.advance_time(20)
+            assert network.run_round(lambda _: names).inclusion == 1
+        assert get_view(network).state.domains.available == {"north", "south"}
+
+
 def test_cut_link_between_two_storage_peers_stops_no_save(network):
     north, south = (list_nodes(network, domain)[0].name for domain in DOMAINS[:2])
     network.world.blocked_until[north, south] = network.world.blocked_until[south, north] = 1e9

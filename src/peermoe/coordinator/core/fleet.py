@@ -139,7 +139,7 @@ class Fleet:
         inbound = set(filter(self.is_live, self.inbound_names)) if reports else set()
         returned = {name for name in inbound if self.now < self.members[name].redialled_at}
         reports = {name: tuple(set(peers) - returned) for name, peers in reports.items()}
-        self.isolated_names = find_isolated_clinics(reports, inbound)
+        self.isolated_names = find_isolated_clinics(reports, inbound, self.domains.get_domain)
 
     def is_reachable(self, name: str) -> bool:
         """Whether other clinics can download from it."""

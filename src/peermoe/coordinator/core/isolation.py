@@ -1,7 +1,8 @@
 """Finds the clinics that reach the coordinator but not their peers."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
+from itertools import combinations
 
 # One failed link does not show which end is cut off.
 _MIN_FAILED_LINK_COUNT = 2
@@ -9,8 +10,33 @@ _MIN_FAILED_LINK_COUNT = 2
 _MIN_HOLDER_COUNT = 3
 
 
-def find_isolated_clinics(unreachable: Mapping[str, Collection[str]], inbound: Collection[str]) -> set[str]:
+def find_isolated_clinics(
+    unreachable: Mapping[str, Collection[str]],
+    inbound: Collection[str],
+    get_domain: Callable[[str], Hashable] = str,
+) -> set[str]:
     """`unreachable` maps live clinics to the peers that they fail to reach. `inbound` are the live peers.
+
+    One domain cannot save alone. So if only one would remain, and two others reach each other, it is the
+    isolated side, however many nodes it has.
+    """
+    isolated = _find_smaller_side(unreachable, inbound)
+    larger_side = set(inbound) - isolated
+    if not isolated or len(set(map(get_domain, larger_side))) > 1:
+        return isolated
+    reports = {name: peers for name, peers in unreachable.items() if name not in larger_side}
+    remaining = isolated - _find_smaller_side(reports, isolated)
+    can_save = any(
+        get_domain(first) != get_domain(second)
+        and first not in reports.get(second, ())
+        and second not in reports.get(first, ())
+        for first, second in combinations(remaining, 2)
+    )
+    return set(inbound) - remaining if can_save else isolated
+
+
+def _find_smaller_side(unreachable: Mapping[str, Collection[str]], inbound: Collection[str]) -> set[str]:
+    """Return the fewest peers that explain the failed links.
 
     A cut-off clinic reports healthy peers too, so the clinic with the most failed links explains them first.
     Outbound-only clinics only break ties: many of them that are cut off would outvote a few healthy peers.
