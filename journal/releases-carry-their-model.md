@@ -20,7 +20,7 @@ The gate and the fit read the exports again if the current model lacks a column 
 ## Limits
 
 - A release that a clinic has never served is read with the present settings. Those lack a removed column's unit, unless another served release had it.
-- A return to an earlier release whose fit was lost makes a new fit, which nobody compares.
+- A return is not compared at a clinic that has never served that release, or last served it before 0.5.0. Others [must repeat their fit](bugs/return-serves-uncompared-fit.md).
 - The fit itself has no copy outside `state`. Beside the certificate it would put what was learned from patients into the directory of the keys.
 
 `tests/enrolment/test_model_change_sequences.py` checks the rule with seeded sequences on a deployed network.

@@ -139,6 +139,31 @@ def test_clinics_of_one_release_share_its_version_and_keep_their_models(is_defau
     assert index.find_unadopted_promotion(fetching, expected.version)
 
 
+def test_approved_fit_binds_a_clinic_until_its_present_release_is_promoted_for_it_by_name():
+    driver = Driver()
+    context, state = driver.machine._context, driver.view.state
+    clinic, other = sorted(context.fleet.members)[:2]
+
+    def promote_release(name, clinics=(), fit=None):
+        promotions.promote_release(context, name, clinics)
+        approval = promotions.describe_approval(state, clinic)
+        if fit:
+            promotions.adopt_promotion(context, clinic, AdoptPromotion(approval.promotion.version, fit))
+        return approval.approved_digest
+
+    for name in ("v1", "v2"):
+        releases.create_release(context, name, 0.0)
+        assert promote_release(name, fit=f"{name} fit") is None
+    assert promote_release("v1", [clinic]) == "v1 fit"
+    assert promote_release("v1") == promote_release("v1", [other]) == "v1 fit"
+    assert promote_release("v1", [clinic], "new fit") is None
+    assert promote_release("v1") == "new fit"
+    assert promote_release("v2") == "v2 fit"
+    releases.delete_release(context, "v1")
+    releases.create_release(context, "v1", 1.0)
+    assert promote_release("v1") is None
+
+
 def test_revoked_clinic_that_has_not_adopted_its_release_gets_the_new_version():
     driver = Driver()
     context, index = driver.machine._context, driver.view.state.promotions

@@ -178,6 +178,16 @@ def test_approved_answers_survive_training_rollbacks_restarts_and_disk_faults(de
     assert answer["shared_version"] > expected["shared_version"]
     assert list_probabilities(answer) != list_probabilities(expected)
 
+    # The fit of v2 was lost too, and a return is not compared.
+    deployment.post_json(COORDINATOR, "/v1/promotions", {"release": "v2"})
+    problem = "approval_lost: the personal parts of release v2"
+    wait_until(lambda: problem in deployment.run_command(COORDINATOR, "status").stdout)
+    assert wait_for_predictions(deployment) == answer
+    for name in ("v2", "v1"):
+        deployment.post_json(COORDINATOR, "/v1/promotions", {"release": name, "force": True})
+        deployment.run_command(COORDINATOR, "promote", name, "--clinic", CLINIC)
+        assert wait_for_predictions(deployment)["release"] == name
+
 
 def test_offline_export_of_a_stopped_clinic_answers_as_each_channel_did(deployment, tmp_path):
     deployment.run_command(COORDINATOR, "promote", "v2")

@@ -58,14 +58,14 @@ class ApprovalHarness:
         """Return the personal parts that were scored."""
         return await self.channel._predict_with_release(release, await self.channel._read_test_notes())
 
-    async def apply_approval(self, promotion):
-        self.channel.handle_approval(Approval(promotion, self.adoption))
+    async def apply_approval(self, promotion, approved_digest=None):
+        self.channel.handle_approval(Approval(promotion, self.adoption, approved_digest))
         await self.channel._update_channel()
 
-    async def promote_release(self, release):
+    async def promote_release(self, release, approved_digest=None):
         """Return the personal parts that are served."""
         promotion = Promotion(release, self.adoption.promotion.version + 1 if self.adoption else 1)
-        await self.apply_approval(promotion)
+        await self.apply_approval(promotion, approved_digest)
         self.adoption = Adoption(promotion, self._context.link.send_message.call_args.args[0].model_digest)
         await self.apply_approval(promotion)
         return self.channel.served_manifest.personal

@@ -303,6 +303,7 @@ class ApprovedChannel:
     async def _update_channel(self) -> None:
         assert self._approval
         promotion, adoption = self._approval.promotion, self._approval.adoption
+        approved_digest = self._approval.approved_digest
         if adoption and (self._is_damaged or self.served_promotion != adoption.promotion):
             try:
                 await self._serve_adoption(adoption, is_promoted=adoption.promotion == promotion)
@@ -311,17 +312,26 @@ class ApprovedChannel:
                     raise
                 logger.warning("the replaced release %s cannot be served: %s", adoption.promotion, error)
         if adoption is None or adoption.promotion != promotion:
-            await self._prepare_promotion(promotion)
+            await self._prepare_promotion(promotion, approved_digest)
 
-    async def _prepare_promotion(self, promotion: Promotion) -> None:
+    async def _prepare_promotion(self, promotion: Promotion, approved_digest: str | None) -> None:
         if self._prepared is None or self._prepared[0] != promotion:
             blobs = await self._loader.fetch_promotion(promotion)
             await self._training.ingestion.read_exports()
             manifest = await self._find_manifest(promotion.release, blobs)
+            if approved_digest and not (manifest and manifest.compute_digest() == approved_digest):
+                manifest = await self._find_adopted_manifest(approved_digest)
+                manifest = await self._repair_manifest(Adoption(promotion, approved_digest), manifest)
+                created_at = self._loader.creation_times.get(promotion.release)
+                manifest = msgspec.structs.replace(manifest, created_at=created_at)
             manifest = manifest or await self._fit_manifest(promotion.release, blobs)
             await self._run_function(self._store.write_manifest, manifest, promotion.release)
             self._prepared = promotion, manifest
         self._link.send_message(AdoptPromotion(promotion.version, self._prepared[1].compute_digest()))
+
+    async def _find_adopted_manifest(self, digest: str) -> Manifest | None:
+        manifest = next((m for m in self._list_open_manifests() if m.compute_digest() == digest), None)
+        return manifest or await self._run_function(lambda: self._store.find_manifest(digest=digest))
 
     async def _serve_adoption(self, adoption: Adoption, *, is_promoted: bool) -> None:
         """A release that is no longer promoted may have been deleted, so it is not repaired."""
@@ -330,8 +340,7 @@ class ApprovedChannel:
             self._loop.call_soon_threadsafe(self._request_update, True)
 
         digest = adoption.model_digest
-        manifest = next((m for m in self._list_open_manifests() if m.compute_digest() == digest), None)
-        manifest = manifest or await self._run_function(lambda: self._store.find_manifest(digest=digest))
+        manifest = await self._find_adopted_manifest(digest)
         bundle = manifest and await self._loader.open_bundle(manifest, handle_damage)
         if not bundle and is_promoted:
             manifest = await self._repair_manifest(adoption, manifest)

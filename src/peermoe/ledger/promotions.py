@@ -38,6 +38,8 @@ class PromotionIndex(msgspec.Struct):
     is_last_scheduled: bool = False
     # Of the last rollback or conversion, which has withdrawn the weights of every earlier release.
     rollback_round: int = -1
+    # release -> clinic -> the model that it adopted under a replaced promotion, and must serve again
+    approved_digests: dict[str, dict[str, str]] = {}
 
     def needs_comparison(self, clinic: str, release: str) -> bool:
         """Whether the clinic has an approved release, and `release` was never approved for it."""
@@ -55,9 +57,23 @@ class PromotionIndex(msgspec.Struct):
         is_adopted = adoption is not None and adoption.promotion == promotion
         return promotion if promotion and promotion.version == version and not is_adopted else None
 
-    def add_promotion(self, promotion: Promotion, clinics: Collection[str], actor: object = None) -> None:
+    def add_promotion(
+        self,
+        promotion: Promotion,
+        clinics: Collection[str],
+        actor: object = None,
+        renumbered_clinics: Collection[str] = (),
+    ) -> None:
         """Without `clinics`, it replaces every earlier promotion."""
         self.is_last_scheduled = actor == POLICY_ACTOR
+        for clinic in clinics or self.adoptions:
+            if (adoption := self.adoptions.get(clinic)) and adoption.promotion == self.get_promotion(clinic):
+                digests = self.approved_digests.setdefault(adoption.promotion.release, {})
+                digests[clinic] = adoption.model_digest
+        # Naming a clinic that already has the release approves a new fit.
+        for clinic in set(clinics).difference(renumbered_clinics):
+            if (previous := self.get_promotion(clinic)) and previous.release == promotion.release:
+                self.approved_digests.get(promotion.release, {}).pop(clinic, None)
         for clinic in clinics or (*self.by_clinic, _ALL_CLINICS):
             if previous := self.get_promotion(clinic):
                 self.replaced.setdefault(previous.release, set()).add(clinic)
@@ -97,6 +113,7 @@ class PromotionIndex(msgspec.Struct):
 
     def forget_release(self, release: str) -> None:
         self.replaced.pop(release, None)
+        self.approved_digests.pop(release, None)
         # Only a ledger of release 0.2.0 deletes the release of a revoked clinic.
         for clinic in [name for name, item in self.by_clinic.items() if item.release == release]:
             del self.by_clinic[clinic]

@@ -396,7 +396,9 @@ class LedgerState(msgspec.Struct, kw_only=True):
             case records.ReleasePromoted():
                 _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
                 version = self.sequence + 1 + self.losses.promotion_offset
-                self.promotions.add_promotion(Promotion(record.name, version), record.clinics, record.actor)
+                self.promotions.add_promotion(
+                    Promotion(record.name, version), record.clinics, record.actor, record.renumbered_clinics
+                )
             case records.PromotionAdopted():
                 self._adopt_promotion(record)
             case records.ReleaseHoldersChanged():

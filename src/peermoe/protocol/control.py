@@ -334,6 +334,8 @@ class Approval(_Message, frozen=True):
     promotion: Promotion
     # It is that of an earlier promotion until the clinic has the whole release.
     adoption: Adoption | None
+    # Of the model with which the clinic has served this release before. It may adopt no other.
+    approved_digest: str | None = None
 
 
 class ReleaseBlob(msgspec.Struct, BlobDigestMixin, frozen=True, array_like=True, gc=False):

@@ -14,7 +14,11 @@ def describe_approval(state: LedgerState, clinic: str) -> Approval | None:
     promotion = state.promotions.get_promotion(clinic)
     if promotion is None or clinic in state.domains.storage_peers:
         return None
-    return Approval(promotion, state.promotions.adoptions.get(clinic))
+    adoption = state.promotions.adoptions.get(clinic)
+    if adoption and adoption.promotion == promotion:
+        return Approval(promotion, adoption)
+    digests = state.promotions.approved_digests.get(promotion.release, {})
+    return Approval(promotion, adoption, digests.get(clinic))
 
 
 def promote_release(
