@@ -165,6 +165,16 @@ async def test_rollback_holds_readers_until_its_versions_are_fitted(clinic, fiel
     assert await prediction == (2, True)
 
 
+async def test_rollback_to_a_head_that_is_known_but_not_installed_withdraws_its_parent(clinic):
+    clinic.latest.handle_heads([known := clinic.chains.commit_version(0)])
+    head = msgspec.structs.replace(clinic.chains.repeat_version(known), rollback_version=3)
+    clinic.latest.handle_heads([head])
+    with pytest.raises(RefusalError, match="rollback"):
+        clinic.latest.get_bundle()
+    await clinic.wait_until(lambda: clinic.latest.bundle)
+    assert await clinic.predict_weight() == (3, True)
+
+
 async def test_bundle_whose_fit_overlaps_a_rollback_is_never_served(clinic):
     await install_unfitted_version(clinic)
     head = msgspec.structs.replace(clinic.chains.commit_version(0), rollback_version=3)

@@ -176,7 +176,9 @@ class RefreshCore:
             self._outdated.add(expert)
             self._schedule_retry(self._retry_count, now)
             return
-        if known and is_rollback(head, known.version, known.digest):
+        # A rollback can restore the known head while an earlier version is still installed.
+        served = self._inventory.get_served(expert)
+        if known and any(is_rollback(head, known.version, item.digest) for item in (known, served) if item):
             self.rollback_count += 1
             self._end_deferral()
         if known and _awaits_first_upload(known) and not _awaits_first_upload(head):
