@@ -5,7 +5,9 @@ from tests.support.commands import run_peermoe, wait_until
 
 
 def test_retry_gets_the_receipt_although_its_shapes_no_longer_fit(tmp_path):
-    with LocalCluster(tmp_path, "--round-interval", 3600, clinic_count=4, note_limit=40) as cluster:
+    # With the default expert size, three model changes can use up a clinic's hourly byte allowance.
+    arguments = "--round-interval", 3600, "--expert-size", "1MB"
+    with LocalCluster(tmp_path, *arguments, clinic_count=4, note_limit=40) as cluster:
         author, other = cluster.clinic_names[:2]
 
         def send_delta(clinic, request):

@@ -166,6 +166,10 @@ def test_released_network_resumes(
         assert {record["expert"] for record in merged} >= {"shared", 0}
         # The two restarts use round 4's allowance. Fewer than three PyTorch shared updates then fit.
         allowed_problems = {"shared_update_declined"}
+        if model == "builtin-1MB":
+            # The same clinics' deltas of three rare experts are clipped in rounds 5 and 6, so one more merge
+            # of those experts is rightly reported.
+            allowed_problems.add("repeatedly_clipped")
         if has_channels and model == "pytorch":
             allowed_problems.add("too_few_shared_updates")
             assert {record["round"] for record in merged if record["expert"] == "shared"} >= {5, 6}
