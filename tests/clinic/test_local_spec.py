@@ -13,6 +13,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.models import compute_model_id, describe_model, set_model
 from peermoe.ledger.records import ModelDescription, NetworkCreated
 from peermoe.model.conversion import check_filter
+from peermoe.model.protection import check_protective_options
 from peermoe.model.registry import create_spec, set_training_options
 from peermoe.text import TextFilter, Vocabulary
 
@@ -63,6 +64,23 @@ def test_only_the_clinic_can_let_a_further_word_pass(tmp_path, vocabulary, own_w
 def test_coordinator_refuses_to_turn_the_filter_off():
     with pytest.raises(InputError, match="only a clinic"):
         check_filter(create_genesis().model, create_genesis(vocabulary=Vocabulary(is_closed=False)).model)
+
+
+@pytest.mark.parametrize(
+    ("name", "weak", "strict"),
+    [("reveal_single_note_terms", True, False), ("min_note_count", 1, 5), ("min_signature_note_count", 1, 3)],
+)
+def test_only_the_founding_model_can_have_a_weaker_protective_option(name, weak, strict):
+    strict_spec = create_genesis().model
+    weak_spec = set_training_options(strict_spec, {name: weak})
+    for founding, expected in ((strict_spec, strict), (weak_spec, weak)):
+        founded = create_genesis(options=founding.options)
+        for spec, value in ((weak_spec, expected), (strict_spec, strict)):
+            assert create_current_spec(create_config(), replace_model(founded, spec)).options[name] == value
+    with pytest.raises(InputError, match=f"{name} is .*only `init`"):
+        check_protective_options(strict_spec, weak_spec, strict_spec)
+    check_protective_options(strict_spec, weak_spec, weak_spec)
+    check_protective_options(weak_spec, set_training_options(weak_spec, {"sample_size": 9}), strict_spec)
 
 
 def test_only_a_restored_model_accepts_the_unit_of_another_models_column():

@@ -11,19 +11,11 @@ from peermoe.data.bound_format import BoundFormat
 from peermoe.data.schema import bind_model_columns, check_known_columns, remove_other_columns, select_sources
 from peermoe.ledger.models import compute_model_id, get_founding_model, set_model
 from peermoe.ledger.records import NetworkCreated
-from peermoe.model.conversion import keeps_weights
+from peermoe.model.conversion import check_replaceable, keeps_weights
+from peermoe.model.protection import restrict_spec
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.registry import apply_clinic_settings
 from peermoe.text import Vocabulary
-
-
-def restrict_vocabulary(spec: ModelSpec, genesis: NetworkCreated) -> ModelSpec:
-    """A clinic has joined with the founding model's filter, which only its own setting can weaken."""
-    given, founding = (item.vocabulary or Vocabulary() for item in (spec, get_founding_model(genesis).spec))
-    if not founding.is_closed or (given.is_closed and {*given.additions} <= {*founding.additions}):
-        return spec
-    additions = {*founding.additions}.intersection(given.additions if given.is_closed else founding.additions)
-    return msgspec.structs.replace(spec, vocabulary=Vocabulary(additions=tuple(sorted(additions))))
 
 
 def create_local_spec(spec: ModelSpec, config: ClinicConfig) -> ModelSpec:
@@ -38,7 +30,9 @@ def create_current_spec(config: ClinicConfig, genesis: NetworkCreated) -> ModelS
     # A rollback restores a model without asking the clinics, whose settings are those of a later one.
     specs = [genesis.model, *(earlier_specs if genesis.model in earlier_specs else ())]
     check_known_columns(config.notes, [spec.get_columns() for spec in specs])
-    return create_local_spec(restrict_vocabulary(genesis.model, genesis), config)
+    if earlier_specs:
+        check_replaceable(earlier_specs[0], genesis.model)
+    return create_local_spec(restrict_spec(genesis.model, get_founding_model(genesis).spec), config)
 
 
 def bind_spec(config: ClinicConfig, spec: ModelSpec) -> BoundFormat:

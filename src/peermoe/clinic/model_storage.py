@@ -19,18 +19,18 @@ from peermoe.clinic.local_spec import (
     create_current_spec,
     create_local_spec,
     create_release_spec,
-    restrict_vocabulary,
 )
 from peermoe.clinic.release_settings import read_release_settings
 from peermoe.config import ClinicConfig
 from peermoe.data.bound_format import BoundFormat
 from peermoe.data.schema import remove_other_columns
 from peermoe.errors import InputError, RefusalError
-from peermoe.ledger.models import compute_model_id, find_model, set_model
+from peermoe.ledger.models import compute_model_id, find_model, get_founding_model, set_model
 from peermoe.ledger.records import ModelDescription, NetworkCreated, format_expert
 from peermoe.migrations.released_encoding.package import ReleasedEncoding
 from peermoe.model.export import ModelFile
 from peermoe.model.layout import ModelLayout
+from peermoe.model.protection import restrict_spec
 from peermoe.model.protocol import ModelSpec, Tensors
 from peermoe.model.registry import BUILTIN_MODEL, load_local_model
 from peermoe.protocol.control import ReleaseBlob
@@ -94,13 +94,14 @@ class ModelStorage:
     def describe_release_model(self, model_id: str, *, is_legacy: bool = False) -> ModelDescription:
         """Return the model with this clinic's present settings, for a manifest. Raises RefusalError.
 
-        A fit from before 0.5.0 `is_legacy`: it has the vocabulary that the coordinator gave its model.
+        A fit from before 0.5.0 `is_legacy`: it has the vocabulary and options that the coordinator gave.
         """
         if (model := find_model(self.genesis, model_id)) is None:
             raise RefusalError("catching_up", "this clinic does not know the release's model yet")
-        spec = model.spec if is_legacy else restrict_vocabulary(model.spec, self.genesis)
+        founding = get_founding_model(self.genesis).spec
         with _convert_load_errors():
-            is_current = spec == restrict_vocabulary(self.genesis.model, self.genesis)
+            spec = model.spec if is_legacy else restrict_spec(model.spec, founding)
+            is_current = spec == restrict_spec(self.genesis.model, founding)
             spec = self._local_spec if is_current else create_local_spec(spec, self._config)
             served_specs = [item.model.spec for item in read_release_settings(self._config)]
             spec = create_release_spec(spec, self._config, self.genesis.model, served_specs)

@@ -43,7 +43,7 @@ from peermoe.durations import HTTP_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.losses import Evidence
-from peermoe.ledger.models import compute_models_digest, get_founding_model
+from peermoe.ledger.models import compute_models_digest, get_founding_record
 from peermoe.ledger.records import NetworkCreated
 from peermoe.ledger.witness import WitnessRequest
 from peermoe.masking.primitives import KEY_BYTES, KeyPair
@@ -247,8 +247,8 @@ class ClinicNode:
         genesis, link = self._next_genesis, self.context.link
         assert genesis
         try:
-            if get_founding_model(genesis) != get_founding_model(self.context.genesis):
-                raise RefusalError("model_mismatch", "its founding model is not that of the genesis file")
+            if get_founding_record(genesis) != get_founding_record(self.context.genesis):
+                raise RefusalError("model_mismatch", "its founding record is not that of the genesis file")
             storage = await self.preparation.load_model(genesis)
         except RefusalError as error:
             link.session_refusal = f"the network has a new model, which this clinic cannot load: {error}"

@@ -20,6 +20,7 @@ from peermoe.clinic.shifts import ShiftDetector
 from peermoe.clinic.watchdog import TrainerWatchdog
 from peermoe.config import ClinicConfig
 from peermoe.errors import RefusalError
+from peermoe.ledger.models import get_founding_model
 from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.aggregation import SEED_BYTES
@@ -27,6 +28,7 @@ from peermoe.model.basis import get_generation
 from peermoe.model.deltas import project_delta
 from peermoe.model.factors import Coordinates
 from peermoe.model.personalisation import copy_personal_parts
+from peermoe.model.protection import restrict_spec
 from peermoe.model.protocol import (
     SHARED,
     ExpertUpdate,
@@ -238,9 +240,9 @@ class Training:
                 )
             if closing.signature_request:
                 signatures = self.trainer.compute_signatures(shared, load_expert)
-                report = create_signature_report(
-                    signatures, closing.signature_request, self._context.genesis.model
-                )
+                genesis = self._context.genesis
+                spec = restrict_spec(genesis.model, get_founding_model(genesis).spec)
+                report = create_signature_report(signatures, closing.signature_request, spec)
             scores = Report()
             if bundle and self.adopted:
                 scores = yield from self.scorer.score_bundle(

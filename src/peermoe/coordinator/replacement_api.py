@@ -16,11 +16,12 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.http_api.content import create_json_response, decode_body
 from peermoe.http_api.operations import Operation
 from peermoe.http_api.tokens import Scope
-from peermoe.ledger.models import compute_model_id, describe_model, find_model, set_model
+from peermoe.ledger.models import compute_model_id, describe_model, find_model, get_founding_model, set_model
 from peermoe.ledger.records import ModelDescription, ReleaseCreated
 from peermoe.ledger.state import LedgerState
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model.conversion import assign_term_indices, check_filter, check_replaceable, check_units
+from peermoe.model.protection import check_protective_options
 from peermoe.protocol.byte_limits import check_model_size
 from peermoe.protocol.control import CheckModel
 
@@ -102,6 +103,7 @@ class ReplacementApi:
         try:
             check_replaceable(old, spec)
             check_filter(old, spec)
+            check_protective_options(old, spec, get_founding_model(view.state.genesis).spec)
             check_units(old, spec)
             if spec.term_indices != (expected := assign_term_indices(old, spec).term_indices):
                 raise InputError(f"term_indices is {spec.term_indices}; expected {expected}")
