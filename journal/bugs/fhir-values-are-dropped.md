@@ -11,4 +11,6 @@ Another patient's note decided a card, a card quoted a surname, and base64 with 
 
 **Cost.** `data check` of 20,000 synthetic visits took 10.1 CPU-s instead of 4.9, in one run each on a busy machine. A card takes up to 258 predictions. A mild label is withheld beside a PDF note or a later, worse reading. A visit with two simultaneous labels is not trained on.
 
+A second tester (a model) lost a mild label to a repeat reading with `patient refused` or NullFlavor `NASK`, which now count as absent. It also lost a visit whose two labels differ only in `issued`, which now orders them.
+
 **Tests.** `tests/data/test_fhir_properties.py`, `tests/clinic/test_health_record.py`.

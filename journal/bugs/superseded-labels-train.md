@@ -12,4 +12,13 @@ Columns of two names are one if their equal values mostly have related notes. Wo
 
 **Cost.** Such exports now set `export_problem` until they are sorted, dated or get a revision column.
 
+**Regressions of that fix.** A second tester (a model) found four, each of which restored 40 superseded labels.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| `cp` wrote `export_2.csv` 20 ms before `export_1.csv` | Times and visit dates outweighed the numbers, but any file of corrections has older visits. | That needs times a second apart, and is always reported. |
+| A FHIR increment after `corrections.csv` | The joined table was as new as its newest file. | Each visit has the rank of its own newest file. |
+| One mistyped month | Every later row was below the running maximum. | The longest ascending subsequence counts, if the reversed file has none as well. |
+| `updated_at` as `04/03/2026`, or `revision` as `1.0` | One such cell discarded the column silently. | The column has one field order, and visits that it cannot order are reported. |
+
 **Tests.** `tests/data/test_row_order.py`.

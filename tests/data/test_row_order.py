@@ -4,6 +4,7 @@ import os
 import random
 import sqlite3
 from contextlib import closing
+from datetime import datetime, timedelta
 
 import openpyxl
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from peermoe.config import NoteFormat
 from peermoe.data.exports import check_exports
 from tests.data.test_fhir import create_visit, write_resources
-from tests.data.test_visits import LABELS, list_visits, read_visits
+from tests.data.test_visits import LABELS, list_visits, read_visits, write_exports
 
 LAYOUTS = {
     "oldest first": lambda rows, corrections, _: rows + corrections,
@@ -80,7 +81,64 @@ def test_query_without_an_ascending_order_is_reported(tmp_path, order, is_report
 def test_series_whose_numbers_start_again_follows_its_times_and_visits(tmp_path):
     files = {"hour_23.csv": "7,2026-03-01,cough,4", "hour_00.csv": "7,2026-03-01,cough,1;8,2026-03-02,rash,5"}
     visits, snapshot = read_visits(tmp_path, "visit_id,visit_date", files)
-    assert (visits, snapshot.errors) == ([("cough", "1"), ("rash", "5")], [])
+    assert visits == [("cough", "1"), ("rash", "5")]
+    # A slow copy of a file of corrections and of its predecessor has the same times and visits.
+    assert ["which is newer" in error for error in snapshot.errors] == [True]
+
+
+def test_copied_series_follows_its_numbers(tmp_path):
+    files = {"day_2.csv": "7,2026-03-01,cough,1", "day_1.csv": "7,2026-03-01,cough,4;8,2026-03-02,rash,5"}
+    write_exports(tmp_path, "visit_id,visit_date", files)
+    os.utime(tmp_path / "day_1.csv", ns=(0, 20_000_000))
+    assert list_visits(check_exports(tmp_path, LABELS, NoteFormat()).train) == [("cough", "1"), ("rash", "5")]
+
+
+@pytest.mark.parametrize(("changed_visit", "label"), [("8", "1"), ("7", "2")])
+def test_fhir_increment_replaces_a_csv_row_only_of_its_own_visits(tmp_path, changed_visit, label):
+    write_exports(tmp_path, "visit_id", {"corrections.csv": "7,cough,1"})
+    os.utime(tmp_path / "corrections.csv", (10, 10))
+    write_resources(tmp_path / "all_1.ndjson", create_visit("7", "cough", 5) + create_visit("8", "rash", 2))
+    write_resources(tmp_path / "all_2.ndjson", create_visit(changed_visit, "", 2)[-1:], modified_at=20)
+    snapshot = check_exports(tmp_path, LABELS, NoteFormat())
+    assert (list_visits(snapshot.train), snapshot.errors) == ([("cough", label), ("rash", "2")], [])
+
+
+@pytest.mark.parametrize(
+    ("minutes", "is_oldest_first"),
+    [
+        ([10**6 if index == 5 else 600 * index for index in range(60)], True),
+        ([10 * index + 25 * (index % 2) for index in range(60)], True),
+        ([-index for index in range(60)], False),
+        ([1440] + [0] * 59, False),
+    ],
+)
+def test_outliers_among_the_dates_do_not_hide_the_direction(tmp_path, minutes, is_oldest_first):
+    times = [datetime(2026, 3, 1, 12) + timedelta(minutes=item) for item in minutes]
+    rows = [f"V{index},{time},cough {index},1" for index, time in enumerate(times)]
+    files = {"a.csv": ";".join([*rows, f"V30,{times[30]},cough 30,5"])}
+    visits, snapshot = read_visits(tmp_path, "visit_id,visit_date", files)
+    assert bool(snapshot.errors) != is_oldest_first
+    assert not is_oldest_first or ("cough 30", "5") in visits
+
+
+@pytest.mark.parametrize(
+    ("newer", "older", "other", "visit_date", "is_determined"),
+    [
+        ("1.0", "", "", "2026-03-01", True),
+        ("2", "1", "draft", "2026-03-01", True),
+        ("46100.5", "46100", "46101", "2026-03-01", True),
+        ("04/03/2026 15:00", "04/03/2026 10:00", "", "2026-03-01", True),
+        ("04/03/2026 10:00", "03/04/2026 10:00", "03/20/2026 10:00", "2026-03-01", True),
+        ("03.04.2026 10:00", "04.03.2026 10:00", "", "20.02.2026", True),
+        ("04/03/2026 10:00", "03/04/2026 10:00", "", "2026-03-01", False),
+        ("1.10", "1.9", "1.0", "2026-03-01", False),
+    ],
+)
+def test_revision_is_used_or_reported(tmp_path, newer, older, other, visit_date, is_determined):
+    rows = f"7,{visit_date},{newer},cough,1;7,{visit_date},{older},cough,5;8,{visit_date},{other},rash,4"
+    visits, snapshot = read_visits(tmp_path, "visit_id,visit_date,updated_at", {"a.csv": rows})
+    assert ["a revision is unreadable" in error for error in snapshot.errors] == [True] * (not is_determined)
+    assert not is_determined or visits == [("cough", "1"), ("rash", "4")]
 
 
 @pytest.mark.parametrize(
@@ -116,6 +174,18 @@ def test_visit_in_csv_and_fhir_counts_once(tmp_path, column, is_business_identif
     write_resources(tmp_path / "all.ndjson", resources, modified_at=10)
     snapshot = check_exports(tmp_path, LABELS, NoteFormat())
     assert (list_visits(snapshot.train), snapshot.errors) == (list_current_visits(rows + corrections), [])
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_later_issued_label_of_one_clinical_time_applies(tmp_path, step):
+    *resources, label = create_visit("7", "cough", 5)
+    labels = [
+        label | {"id": f"l{level}", "valueInteger": level, "issued": f"2026-03-01T{hour}:00:00Z"}
+        for level, hour in ((5, 11), (2, 12))
+    ]
+    write_resources(tmp_path / "all.ndjson", resources + labels[::step])
+    snapshot = check_exports(tmp_path, LABELS, NoteFormat())
+    assert (list_visits(snapshot.train), snapshot.errors) == ([("cough", "2")], [])
 
 
 def test_equal_identifiers_of_two_systems_are_different_visits(tmp_path):

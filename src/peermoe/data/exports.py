@@ -220,10 +220,9 @@ class _ExportReader:
             }
             table.update_notes(parts, order, on_progress)
             if parts:
-                # The table is as new as its newest file.
                 paths[paths.index(list(parts)[-1])] = table.path
-                order.add_alias(table.path, list(parts)[-1])
-                paths, files[table.path] = [p for p in paths if p not in parts], table.match_visits(visit_ids)
+                paths = [path for path in paths if path not in parts]
+                files[table.path] = replace(table.match_visits(visit_ids), file_ranks=table.rank_notes(order))
                 errors, notices = errors + table.errors, notices + table.notices
         errors = errors + [problem for path in sorted(paths) for problem in files[path].problems]
         test_files = {path: files[path] for path in paths if _is_test_file(path)}

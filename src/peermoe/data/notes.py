@@ -91,6 +91,8 @@ class Notes:
     revisions: NDArray[np.float64] = field(default_factory=lambda: np.zeros(0), compare=False)
     # False for the result of a query that does not ask for ascending rows.
     has_row_order: bool = field(default=True, compare=False)
+    # In a table that joins several files, the `FileOrder.ranks` entry of each note's newest file.
+    file_ranks: NDArray[np.intp] | None = field(default=None, compare=False)
 
     def __repr__(self) -> str:
         return f"Notes({len(self.texts)} notes, skipped_row_count={self.skipped_row_count})"
@@ -255,6 +257,12 @@ class _NoteParser:
         except AmbiguousOrderError as error:
             timestamps, problems = {}, [*problems, str(error)]
         visit_ids, identifiers = self._identifiers.build_keys()
+        revisions, unordered_count = self._identifiers.build_revisions(timestamps.keys())
+        if unordered_count:
+            problems.append(
+                f"{self._path}: cannot tell which row is the newest for {unordered_count} visits, because a "
+                "revision is unreadable or ambiguous; write integers, or times as YYYY-MM-DD HH:MM"
+            )
         return Notes(
             self._notes.view_notes(),
             LazySequence(note_count, self._label_indices.__getitem__),
@@ -267,7 +275,7 @@ class _NoteParser:
             self._date_columns.has_visit_dates,
             self._identifiers.id_column,
             visit_ids,
-            self._identifiers.build_revisions(),
+            revisions,
         )
 
     def _report_unusable_columns(self) -> list[str]:

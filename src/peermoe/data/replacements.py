@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from peermoe.columns import get_text
 from peermoe.data.chronology import MAX_VISIT_DAYS
 from peermoe.data.duplicates import Mask
+from peermoe.data.file_order import FileOrder
 from peermoe.data.notes import Notes
 from peermoe.data.table import normalise_name
 from peermoe.data.visits import NO_IDENTIFIER
@@ -37,7 +38,9 @@ def _are_unrelated(first: str, second: str) -> bool:
 class VisitIndex:
     """Pairs each row with the newest row of its visit."""
 
-    def __init__(self, files: Mapping[Path, Notes], rows: Mapping[Path, Indices]) -> None:
+    def __init__(
+        self, files: Mapping[Path, Notes], rows: Mapping[Path, Indices], order: FileOrder | None = None
+    ) -> None:
         """`rows` has the selected rows of each file. Both the files and their rows are oldest first."""
         self._files, self._paths = files, [path for path in rows if files[path].id_column]
         self._lengths = [len(rows[path]) for path in self._paths]
@@ -47,8 +50,15 @@ class VisitIndex:
             [np.zeros(0, np.int64), *(files[p].visit_ids[rows[p]] for p in self._paths)]
         )
         keys = identifiers * (2 * self._group_columns(identifiers) + 1)
-        _, reversed_indices, inverse = np.unique(keys[::-1], return_index=True, return_inverse=True)
-        newest = (len(keys) - 1 - reversed_indices)[inverse[::-1]]
+        self._file_ranks = np.zeros(len(keys), np.intp)
+        if order:
+            for path, ranks in self._split_rows(self._file_ranks).items():
+                own_ranks = files[path].file_ranks
+                ranks[:] = order.ranks[path] if own_ranks is None else own_ranks[rows[path]]
+        newest_first = np.argsort(self._file_ranks, kind="stable")[::-1]
+        _, first_indices, inverse = np.unique(keys[newest_first], return_index=True, return_inverse=True)
+        newest = np.empty(len(keys), np.intp)
+        newest[newest_first] = newest_first[first_indices][inverse]
         self._newest = np.where(keys == NO_IDENTIFIER, np.arange(len(keys)), newest)
 
     def _group_columns(self, identifiers: NDArray[np.int64]) -> NDArray[np.intp]:
@@ -89,8 +99,8 @@ class VisitIndex:
             self._check_pairs(np.flatnonzero(is_replaced))
         return self._split_rows(is_replaced)
 
-    def count_corrections(self) -> Counter[tuple[Path, Path]]:
-        """By an older and a newer file, count the rows of the first that the second changes."""
+    def count_corrections(self) -> Counter[tuple[int, int]]:
+        """By the ranks of an older and a newer file, count the rows of the first that the second changes."""
         keys = np.concatenate(
             [
                 np.zeros(0, np.int64),
@@ -99,7 +109,7 @@ class VisitIndex:
         )
         newer_files = self._file_indices[self._newest]
         indices = np.flatnonzero((keys != keys[self._newest]) & (self._file_indices != newer_files))
-        return Counter((self._paths[self._file_indices[i]], self._paths[newer_files[i]]) for i in indices)
+        return Counter((self._file_ranks.item(i), self._file_ranks.item(self._newest[i])) for i in indices)
 
     def _split_rows(self, values: NDArray[Any]) -> dict[Path, NDArray[Any]]:
         return dict(zip(self._paths, np.split(values, np.cumsum(self._lengths)), strict=False))

@@ -1,5 +1,6 @@
 """Decides which of a visit's rows in one file is the newest. See journal/visit-identifiers.md."""
 
+from bisect import bisect_right, insort
 from typing import Final
 
 import numpy as np
@@ -11,15 +12,34 @@ from peermoe.data.visits import NO_IDENTIFIER
 
 # The share of the visits that may follow a later one in a file that is oldest first.
 _MAX_LATE_FRACTION: Final = 0.05
+# A log in the order of triage has arrival times that are out of order by minutes.
+_TOLERANCE_DAYS: Final = 1 / 24
+
+
+def _is_ascending(days: NDArray[np.float64]) -> bool:
+    return bool(np.mean(days < np.maximum.accumulate(days)) <= _MAX_LATE_FRACTION)
+
+
+def _is_ascending_without_outliers(days: NDArray[np.float64]) -> bool:
+    """Measure the longest subsequence that never falls by more than `_TOLERANCE_DAYS` below its maximum."""
+    maxima: list[float] = []
+    for day in days.tolist():
+        insort(maxima, day)
+        if (index := bisect_right(maxima, day + _TOLERANCE_DAYS)) < len(maxima):
+            del maxima[index]
+    return len(days) - len(maxima) <= _MAX_LATE_FRACTION * len(days)
 
 
 def _is_oldest_first(days: NDArray[np.float64]) -> bool:
-    return bool(np.mean(days < np.maximum.accumulate(days)) <= _MAX_LATE_FRACTION)
+    """Outliers are excluded only if the other rows show the direction."""
+    return _is_ascending(days) or (
+        _is_ascending_without_outliers(days) and not _is_ascending_without_outliers(days[::-1])
+    )
 
 
 def _find_inserted_rows(days: NDArray[np.float64], is_single: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Mark the rows that break a newest-first order, as that of the visits with one row shows it."""
-    if not _is_oldest_first(days[is_single][::-1] if is_single.any() else np.zeros(1)):
+    if not _is_ascending(days[is_single][::-1] if is_single.any() else np.zeros(1)):
         return np.zeros(len(days), bool)
     earliest_before = np.minimum.accumulate(np.where(is_single, days, np.inf))
     latest_after = np.maximum.accumulate(np.where(is_single, days, -np.inf)[::-1])[::-1]

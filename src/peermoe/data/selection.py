@@ -63,7 +63,7 @@ class NoteSelection:
                         f"{path}: cannot tell which row is the newest for {count} visits, because the rows "
                         "are not oldest first; sort them so, or add a column `revision` or `updated_at`"
                     )
-        index = VisitIndex(self._files, ranked_rows)
+        index = VisitIndex(self._files, ranked_rows, order)
         masks = index.find_replaced_rows(self._is_id_declared)
         self._identified_paths = list(masks)
         self._remove_notes(
@@ -71,9 +71,9 @@ class NoteSelection:
             "are replaced by a newer row of the same visit",
         )
         return messages + [
-            describe_unknown_order(*paths, f"{count} visits")
-            for paths, count in index.count_corrections().items()
-            if order and not order.is_known(*paths)
+            describe_unknown_order(order.paths[older], order.paths[newer], f"{count} visits")
+            for (older, newer), count in index.count_corrections().items()
+            if order and not order.is_known(order.paths[older], order.paths[newer])
         ]
 
     def _select_keys(self) -> dict[Path, Keys]:

@@ -1,12 +1,14 @@
 """Finds numbers without a unit that two clinics would read differently."""
 
 import functools
-import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from peermoe.columns import Column
 from peermoe.columns.cells import insert_unit, parse_cell
+from peermoe.columns.mentions import MentionReader
 from peermoe.columns.quantities import identify_column, remove_separators
+
+_MAX_TEXT_LENGTH = 100_000
 
 
 @functools.lru_cache(maxsize=64)
@@ -25,24 +27,38 @@ def list_input_units(columns: tuple[Column, ...]) -> dict[str, str]:
     return units
 
 
-def _list_bare_numbers(name: str, notes: Iterable[str | Mapping[str, object]]) -> Iterator[str]:
-    """Yield the column's cells without a unit, and any number that follows its name in a text."""
-    quantity, key_name = identify_column(name).quantity, remove_separators(name)
-    pattern = re.compile(rf"\b(?:{quantity.names})\b\D{{0,20}}(\d[\d.,]*)", re.I) if quantity else None
-    for note in notes:
-        for key, value in note.items() if isinstance(note, Mapping) else [("", note)]:
-            if remove_separators(key) == key_name:
-                yield from [str(value)] * (insert_unit(name, str(value), "unit") != str(value))
-            elif pattern and isinstance(value, str):
-                yield from pattern.findall(value[:100_000])
+@functools.lru_cache(maxsize=64)
+def _create_mention_reader(name: str, unit: str) -> MentionReader:
+    return MentionReader([Column(name, "number", unit)])
 
 
-def _has_one_meaning(name: str, unit: str, number: str) -> bool:
-    """Whether `number` is plausible in no other usual unit of its column."""
-    if not (quantity := identify_column(name).quantity):
-        return False
-    others = set(quantity.implicit_units or [quantity.base_unit]) - {unit}
-    return all(parse_cell(Column(name, "number", other), number).value is None for other in others)
+def _read_mention(name: str, unit: str, text: str) -> float | None:
+    """Return the value, in the quantity's base unit, that a clinic with `unit` reads from `text`."""
+    cells = _create_mention_reader(name, unit).read_note(text[:_MAX_TEXT_LENGTH]).cells
+    return cells[0].value if cells else None
+
+
+def _has_other_meaning(
+    name: str, unit: str, expected_unit: str | None, note: str | Mapping[str, object]
+) -> bool:
+    """Without `expected_unit`, any other usual unit counts in which a number is plausible."""
+    quantity = identify_column(name).quantity
+    usual_units = set(quantity.implicit_units or [quantity.base_unit]) if quantity else set()
+    other_units = {expected_unit} if expected_unit is not None else usual_units - {unit}
+    for key, value in note.items() if isinstance(note, Mapping) else [("", note)]:
+        if remove_separators(key) == remove_separators(name):
+            if insert_unit(name, number := str(value), "unit") != number and (
+                expected_unit is not None
+                or not quantity
+                or any(parse_cell(Column(name, "number", u), number).value is not None for u in other_units)
+            ):
+                return True
+        elif quantity and isinstance(value, str):
+            for other_value in (_read_mention(name, other, value) for other in other_units):
+                is_possible = expected_unit is not None or other_value is not None
+                if is_possible and other_value != _read_mention(name, unit, value):
+                    return True
+    return False
 
 
 def find_unit_conflict(
@@ -50,9 +66,7 @@ def find_unit_conflict(
 ) -> str | None:
     """Return a column in which `notes` may mean something else under `units` than under `expected_units`."""
     for name, unit in units.items():
-        if unit != expected_units.get(name) and any(
-            name in expected_units or not _has_one_meaning(name, unit, number)
-            for number in _list_bare_numbers(name, notes)
-        ):
+        expected_unit = expected_units.get(name)
+        if unit != expected_unit and any(_has_other_meaning(name, unit, expected_unit, n) for n in notes):
             return name
     return None

@@ -3,14 +3,14 @@
 import math
 import re
 from array import array
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermoe.columns import is_missing
 from peermoe.columns.cells import is_unrecorded
-from peermoe.data.dates import parse_timestamp
+from peermoe.data.dates import FIELD_ORDERS, parse_timestamp
 from peermoe.data.duplicates import Keys
 from peermoe.data.table import normalise_name
 
@@ -30,6 +30,8 @@ _REVISION_NAME_PATTERN = re.compile(
     r"(?:row|record)?(?:revision|version)(?:id|no|nr|num|number)?"
     r"|(?:date)?(?:last)?(?:updated?|modified|changed|amended|corrected|revised)(?:at|on|date|time|datetime)?"
 )
+# An integer, or a serial time with a fraction. The order of `1.9` and `1.10` is ambiguous.
+_REVISION_NUMBER_PATTERN = re.compile(r"[vV]?(\d+(?:\.0+)?|\d{5,}\.\d+)")
 # A spreadsheet keeps 15 digits.
 _ROUNDED_PATTERN = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+|\d{15}000+")
 # The hash of a cell that identifies nothing.
@@ -53,12 +55,25 @@ def hash_identifier(cell: str) -> int:
     )
 
 
-def _parse_revision(cell: str) -> float:
-    """Return NaN for an empty cell, and raise ValueError for any other without one number or time."""
+def _parse_revision(cell: str) -> list[float]:
+    """Return a value for each of `FIELD_ORDERS`: NaN for an empty cell, infinity for an unreadable one."""
     if is_missing(cell := cell.strip()):
-        return math.nan
-    (value,) = set(parse_timestamp(cell).values()) if not cell.isdecimal() else {float(cell)}
-    return value
+        return [math.nan] * len(FIELD_ORDERS)
+    if number := _REVISION_NUMBER_PATTERN.fullmatch(cell):
+        return [float(number[1])] * len(FIELD_ORDERS)
+    days = parse_timestamp(cell)
+    return [days.get(order, math.inf) for order in FIELD_ORDERS]
+
+
+def _count_unordered_visits(visit_ids: Keys, readings: Sequence[NDArray[np.float64]]) -> int:
+    """Count the visits of several rows with an unreadable revision, or whose newest row varies by reading."""
+    first, *others = (np.lexsort((np.nan_to_num(item, nan=-np.inf), visit_ids)) for item in readings)
+    sorted_ids = visit_ids[first]
+    is_last = np.append(sorted_ids[1:] != sorted_ids[:-1], True)
+    is_unordered = np.isinf(readings[0][first])
+    for rows in others:
+        is_unordered |= rows != first
+    return int((is_last & ~np.roll(is_last, 1) & is_unordered & (sorted_ids != NO_IDENTIFIER)).sum())
 
 
 class IdentifierColumns:
@@ -88,15 +103,22 @@ class IdentifierColumns:
             hashes.append(hash_identifier(cells[index]))
             if "E+" in cells[index]:
                 self._names.pop(index, None)
-        for index, revisions in list(self._revisions.items()):
-            try:
-                revisions.append(_parse_revision(cells[index]))
-            except ValueError:
-                del self._revisions[index]
+        for index, revisions in self._revisions.items():
+            revisions.extend(_parse_revision(cells[index]))
 
-    def build_revisions(self) -> NDArray[np.float64]:
-        """Return each row's revision number or time of change, if a column has those."""
-        return np.array(next(iter(self._revisions.values()), ()), np.float64)
+    def build_revisions(self, date_orders: Set[str]) -> tuple[NDArray[np.float64], int]:
+        """Return each row's revision, if a column has those, and the count of visits that it cannot order.
+
+        `date_orders` are the field orders that fit the visit dates. They apply if the column fits several.
+        """
+        for values in self._revisions.values():
+            readings = np.array(values, np.float64).reshape(-1, len(FIELD_ORDERS)).T
+            if np.isfinite(readings).any():
+                costs = 2 * np.isinf(readings).sum(axis=1) - [order in date_orders for order in FIELD_ORDERS]
+                candidates = list(readings[costs == costs.min()])
+                visit_ids = np.array(self._hashes[self._visit_index], np.int64)
+                return candidates[0].copy(), _count_unordered_visits(visit_ids, candidates)
+        return np.zeros(0), 0
 
     def build_keys(self) -> tuple[Keys, dict[str, Keys]]:
         """Return the hashes of the visit's identifier, and by name those of all usable identifiers."""

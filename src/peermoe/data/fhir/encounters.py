@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.columns.record import UNREADABLE_VALUE
 from peermoe.config import NoteFormat
@@ -53,6 +54,8 @@ class EncounterTable:
         self._files: Mapping[Path, ResourceFile] = {}
         self.notes = Notes([], [])
         self._aliases = _hash_aliases([])
+        # Of each note, the newest file that has its encounter or one of that encounter's values.
+        self._newest_paths: list[Path] = []
         self.errors: list[str] = []
         self.notices: list[str] = []
 
@@ -81,11 +84,24 @@ class EncounterTable:
         def locate_resource(key: str) -> str:
             return "{}, row {}".format(*locations[key])
 
-        content, unused = self._format_table(index, encounters, report_progress)
+        children: dict[str, list[Resource]] = {}
+        for resource in index.resources.values():
+            for key in index.list_encounters(resource) if resource.values else ():
+                children.setdefault(key, []).append(resource)
+        content, unused = self._format_table(index, encounters, children, report_progress)
         try:
             self.notes = parse_notes(self.path, content, self._labels, self._note_format, on_progress)
             problems, self.notes = self.notes.problems, replace(self.notes, problems=[])
             self._aliases = _hash_aliases(encounters)
+            newest_paths = {
+                hash_identifier(encounter.key.partition("/")[2]): max(
+                    (locations[item.key][0] for item in (encounter, *children.get(encounter.key, ()))),
+                    key=order.ranks.__getitem__,
+                )
+                for encounter in encounters
+            }
+            last_path = max(files, key=order.ranks.__getitem__, default=self.path)
+            self._newest_paths = [newest_paths.get(key, last_path) for key in self.notes.visit_ids.tolist()]
         except InputError as error:
             problems = [str(error)]
         # The table's row numbers mean nothing to a user.
@@ -110,14 +126,18 @@ class EncounterTable:
         visit_ids = [aliases.get(key, key) for key in self.notes.visit_ids.tolist()]
         return replace(self.notes, visit_ids=np.array(visit_ids, np.int64))
 
+    def rank_notes(self, order: FileOrder) -> NDArray[np.intp]:
+        """Return the rank of each note's newest file. The last valid notes may outlast that file."""
+        return np.array([order.ranks.get(path, 0) for path in self._newest_paths], np.intp)
+
     def _format_table(
-        self, index: ResourceIndex, encounters: Sequence[Resource], report_progress: Callable[[], None]
+        self,
+        index: ResourceIndex,
+        encounters: Sequence[Resource],
+        children: Mapping[str, Sequence[Resource]],
+        report_progress: Callable[[], None],
     ) -> tuple[str, dict[tuple[str, str], list[str]]]:
         """Also return, by column and reason, the key of each unused value's resource."""
-        children: dict[str, list[Resource]] = {}
-        for resource in index.resources.values():
-            for key in index.list_encounters(resource) if resource.values else ():
-                children.setdefault(key, []).append(resource)
         columns, parse_label = map_columns(self._note_format), create_label_parser(self._labels)
         declarations = get_declarations(self._note_format)
         content, unused = io.StringIO(newline=""), dict[tuple[str, str], list[str]]()

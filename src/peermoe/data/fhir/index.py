@@ -35,6 +35,7 @@ def _select_version(versions: list[_Version]) -> Resource:
     times = {item.time for item in resources}
     return resources[0]._replace(
         time=times.pop() if len(times) == 1 else Interval(),
+        issued_at=resources[0].issued_at if len({item.issued_at for item in resources}) == 1 else None,
         start=min(filter(None, (item.start for item in resources)), default=""),
         **{
             name: tuple(sorted({entry for item in resources for entry in getattr(item, name)}))  # type: ignore[arg-type]

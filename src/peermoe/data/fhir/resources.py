@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Set
+from contextlib import suppress
 from typing import Any, Final, NamedTuple
 from urllib.parse import unquote
 
@@ -53,6 +54,8 @@ class Resource(NamedTuple):
     relations: tuple[tuple[str, str], ...] = ()
     # By source.
     values: tuple[tuple[str, Value], ...] = ()
+    # The Unix time of `issued`, which orders two labels of one clinical time.
+    issued_at: float | None = None
 
 
 def _select_text(content: Any, *paths: str) -> str:
@@ -160,6 +163,10 @@ def _convert_resource(content: Any, line_number: int, sources: Set[str], url: st
     )
     if not values and any(code in ("appends", "replaces", "transforms") for code, _ in relations):
         values = ((RELATED_SOURCE, decode_document(content)),)
+    # Beside a clinical time, an invalid `issued` does not invalidate the resource.
+    with suppress(InputError):
+        if issued := _read_time(content, "issued"):
+            resource = resource._replace(issued_at=issued.start)
     encounter_path = "encounter" if resource_type == "Observation" else "context.encounter"
     return [
         resource._replace(

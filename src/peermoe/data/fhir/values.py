@@ -7,6 +7,7 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
+from peermoe.columns.cells import is_unrecorded
 from peermoe.columns.record import UNREADABLE_VALUE
 from peermoe.errors import InputError
 from peermoe.text import normalise_text
@@ -28,8 +29,12 @@ _UNRECORDED_REASONS: Final = frozenset(
     [
         *("unknown", "asked-unknown", "temp-unknown", "not-asked", "asked-declined"),
         *("not-applicable", "not-performed", "not-permitted"),
+        # HL7's NullFlavor.
+        *("NI", "UNK", "ASKU", "NAV", "NASK", "NA"),
     ]
 )
+# Other words, such as `unrecordable`, may describe a critical result.
+_DECLINED_PATTERN: Final = re.compile(r"(?:(?:patient|pt|parent) )?(?:refused|declined)\.?", re.I)
 # In an observation without a value, these elements may describe the result.
 _RESULT_ELEMENTS: Final = ("interpretation", "note", "component", "hasMember", "derivedFrom")
 
@@ -140,6 +145,12 @@ def _format_range(low: _Quantity, high: _Quantity) -> Value:
     return upper if low.value == high.value else Value(f"{low.value:.15g}-{upper.text}")
 
 
+def _is_unrecorded_reason(reason: _Concept) -> bool:
+    text, codes = _format_concept(reason).text.strip(), (coding.code for coding in reason.coding)
+    is_declined = bool(_DECLINED_PATTERN.fullmatch(text))
+    return is_declined or is_unrecorded(text) or not _UNRECORDED_REASONS.isdisjoint(codes)
+
+
 def _format_component(content: dict[str, Any], component: _Component) -> Value:
     if has_modifier(content):
         return Value("", problem=UNKNOWN_MODIFIER)
@@ -158,7 +169,7 @@ def _format_component(content: dict[str, Any], component: _Component) -> Value:
     if value.text or value.problem:
         return value
     if reason := component.data_absent_reason:
-        return _UNREADABLE if _UNRECORDED_REASONS.isdisjoint(c.code for c in reason.coding) else _ABSENT
+        return _ABSENT if _is_unrecorded_reason(reason) else _UNREADABLE
     return _UNREADABLE if any(map(content.get, _RESULT_ELEMENTS)) else _ABSENT
 
 

@@ -1,7 +1,7 @@
 """Selects one encounter's cells. Each value that matches a source is in a cell, or is listed as unused."""
 
-import math
 from collections.abc import Callable, Sequence
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 from peermoe.columns import Column
@@ -93,9 +93,10 @@ class Visit:
         candidates += [item for item in readings if item.problem in (UNREADABLE_VALUE, UNKNOWN_MODIFIER)]
         indices = find_extreme_indices([item.resource.time for item in candidates], is_latest=True)
         latest = [candidates[index] for index in indices]
-        update_times = [item.resource.updated_at or math.nan for item in latest]
-        if len({item.resource.time for item in latest}) == 1 and not any(map(math.isnan, update_times)):
-            latest = [item for item in latest if item.resource.updated_at == max(update_times)]
+        for get_time in map(attrgetter, ("resource.updated_at", "resource.issued_at")):
+            times = list(map(get_time, latest))
+            if len({item.resource.time for item in latest}) == 1 and None not in times:
+                latest = [item for item in latest if get_time(item) == max(times)]
         is_ambiguous = len({parse_label(item.text) for item in latest}) > 1
         label = "" if is_ambiguous else min((item.text for item in latest), default="")
         used = [item for item in readings if label and parse_label(item.text) == parse_label(label)]
