@@ -34,6 +34,8 @@ A restarted witness in a shared domain costs one call to each witness. Consent e
 
 - I first let an unproven log check the witnesses' keys. It may predate their enrolment, and would have kept out the added witnesses that had the proof.
 - A recovery could adopt the same older log forever, because a witness with a newer uncommitted batch invalidated each result but always answered last (3 of about 200 seeds). A recovery now awaits the newest position that it has heard of.
+- A consented epoch was only above the promises of the witnesses that answered, so [the abandoned log could outrank it](bugs/abandoned-log-outranks-consent.md).
+- An empty disk made its domain's other restarted witnesses count as lost. That [required a consent for one lost disk](bugs/one-empty-disk-requires-consent.md).
 - Uniformly random faults found neither the commit rule's nor the empty founders' mutation in 400 seeds. An action that lets one domain work with each half of the others in turn finds them.
 
 | Rule removed | Seeds that lose an acknowledged batch, of 80 |
@@ -43,4 +45,4 @@ A restarted witness in a shared domain costs one call to each witness. Consent e
 | Empty witnesses prove nothing | 2 |
 
 **Limits.** A domain with a majority of the witnesses can commit alone, so its old disks look like a restart of all nodes. That includes a majority of the founders, until another founder has stored the additions.
-A witness learns of a commit with the next batch, so it does not protect its last one. Networks of `cluster up` have no founding marks, so the loss of every disk looks like a new network there.
+A witness learns of a commit with the next batch, so it does not protect its last one. Nor can it check that a snapshot beyond its log descends from that log. Networks of `cluster up` have no founding marks, so the loss of every disk looks like a new network there.

@@ -36,6 +36,12 @@ def wait_for_refusal(network):
     return network.run_until(find_waiting, 60)
 
 
+def give_consent(network):
+    waiting = wait_for_refusal(network)
+    waiting.process.run_function(waiting.service.ledger.loss_gate.accept_loss, LossAccepted())
+    return network.run_until(lambda: find_active(network), 30).service.get_view().state
+
+
 def restart_nodes(images):
     for node in images:
         node.stop_process()
@@ -71,9 +77,7 @@ def test_start_waits_for_the_witnesses_that_an_old_domain_may_hide(network):
 
 def test_clinics_train_after_the_consent_although_they_have_seen_the_next_round(network):
     _, current = restore_east(network)
-    waiting = wait_for_refusal(network)
-    waiting.process.run_function(waiting.service.ledger.loss_gate.accept_loss, LossAccepted())
-    state = network.run_until(lambda: find_active(network), 30).service.get_view().state
+    state = give_consent(network)
     assert state.losses.seen_sequence
     seen_round = current[0].service.rounds.round_number
     network.advance_time(150)
@@ -81,6 +85,34 @@ def test_clinics_train_after_the_consent_although_they_have_seen_the_next_round(
     assert state.round_number > seen_round
     assert network.find_result(state.round_number).clinics[current[0].name].contribution_count
     assert not find_active(network).service.list_ledger_gaps()
+
+
+def test_abandoned_log_with_later_epochs_does_not_replace_the_accepted_one(network):
+    images = {node: node.copy_disk() for node in list_hosts(network, "east")}
+    images |= {node: node.stop_process() for node in list_hosts(network, "north")}
+    for _ in range(6):
+        restart_nodes({node: node.stop_process() for node in network.coordinators})
+        network.advance_time(30)
+    abandoned_epoch = get_state(network).epoch
+    west_images = {node: node.stop_process() for node in list_hosts(network, "west")}
+    restart_nodes(images | {node: {} for node in network.coordinators})
+    epoch = give_consent(network).epoch
+    assert epoch > abandoned_epoch > 6
+    for node, image in west_images.items():
+        node.start_process(image)
+    network.advance_time(60)
+    assert (get_state(network).epoch, get_state(network).losses.accepted_epoch) == (epoch, epoch)
+    assert all(node.get_witness_reply().position.last_epoch == epoch for node in west_images)
+
+
+@pytest.mark.parametrize(("absent_count", "remedy"), [(3, "accept-loss"), (4, "invite --recover")])
+def test_stopped_coordinator_names_accept_loss_only_with_a_recovery_quorum(network, absent_count, remedy):
+    active = find_active(network)
+    for node in (list_hosts(network, "north") + list_hosts(network, "west"))[:absent_count]:
+        node.stop_process()
+    restart_nodes({node: node.stop_process() for node in list_hosts(network, "east")})
+    network.advance_time(10)
+    assert active.process.run_function(active.service.ledger.describe_wait).endswith(f"{remedy}`")
 
 
 def test_restart_of_all_nodes_and_then_the_loss_of_a_domain_need_no_consent(network):

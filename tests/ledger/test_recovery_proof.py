@@ -92,9 +92,36 @@ def test_unproven_log_is_adopted_only_on_request_and_is_marked(domains):
     recovery.stop_waiting(EAST + WEST)
     writer = Writer(domains.witnesses, EAST + WEST, recovery)
     assert not recovery.is_proven_for(writer.state)
-    doubt = recovery.describe_doubt(writer.state.membership)
+    doubt = recovery.describe_doubt(writer.state)
     assert doubt.startswith("no answer: d, e, f; restarted, perhaps from an old disk: a, b, c")
     assert writer.commit_join("x", EAST + WEST)
+
+
+def declare_domains(witnesses, layout):
+    """Return the writer of a first epoch, in which `NAMES` have joined in the domains of `layout`."""
+    writer = Writer(witnesses)
+    for name, domain in zip(NAMES, layout, strict=True):
+        writer.append_record(ClinicJoined(clinic=name, key=name, domain=domain, witness=name))
+    assert writer.replicate_log(NAMES)
+    return writer
+
+
+@pytest.mark.parametrize("layout", ["xxxyz", "xxxyy"])
+def test_one_empty_disk_in_a_restarted_domain_needs_no_consent_if_all_answer(witnesses, layout):
+    tail = declare_domains(witnesses, layout).batches
+    witnesses |= {"a": create_empty_witness()} | {name: copy_witness(witnesses[name]) for name in "bc"}
+    recovery = exchange_requests(Recovery(replay_batches(tail), tail, "second"), witnesses, NAMES)
+    assert recovery.is_proven_for(replay_batches(tail))
+    assert Writer(witnesses, NAMES, recovery).commit_join("x", NAMES)
+
+
+def test_doubt_does_not_list_a_witness_that_is_alone_in_its_domain(witnesses):
+    tail = declare_domains(witnesses, "xxyyz").batches
+    witnesses |= {name: copy_witness(witnesses[name]) for name in "ab"}
+    recovery = Recovery(replay_batches(tail), tail, "second")
+    recovery.stop_waiting("abce")
+    doubt = exchange_requests(recovery, witnesses, "abce").describe_doubt(replay_batches(tail))
+    assert doubt == "no answer: d; restarted, perhaps from an old disk: a, b"
 
 
 @pytest.mark.parametrize(

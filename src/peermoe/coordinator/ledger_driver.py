@@ -284,7 +284,8 @@ class LedgerDriver:
             return self.loss_gate.describe_wait()
         count_needed = count_majority if isinstance(self._machine, Replication) else count_recovery_quorum
         needed = count_needed(len(self._witnesses))
-        connected = ", ".join(sorted(self.connections.keys() - self.list_stalled_witnesses())) or "none"
+        responsive = self.connections.keys() - self.list_stalled_witnesses()
+        connected = ", ".join(sorted(responsive)) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
         if self.is_throttled and (limiter := self._endpoint.link.limiter):
             wait = f"{wait}; the byte allowance delays their calls by about {limiter.estimate_wait_s():.0f} s"
@@ -294,9 +295,16 @@ class LedgerDriver:
         if isinstance(self._machine, Recovery) and self._machine.is_waiting:
             wait = f"{wait}; those that have answered do not prove yet that they have every committed record"
         if isinstance(self._machine, Replication) and (names := self._machine.list_unconfirmed()):
+            # Only a recovery quorum can adopt a log, to which the consent then applies.
+            has_quorum = all(
+                len((responsive - self._non_voters).intersection(group)) >= count_recovery_quorum(len(group))
+                for group in self.membership.groups
+            )
+            remedy = "run `peermoe accept-loss`" if has_quorum else "replace each with `invite --recover`"
             wait = (
                 f"{wait}; {', '.join(sorted(names))} have restarted, perhaps from old disks, so those of one "
-                "domain count as one; start or replace the absent witnesses, or restart this coordinator"
+                "domain count as one; start the absent witnesses, or, only if they cannot return, restart "
+                f"this coordinator and {remedy}"
             )
         if empty := ", ".join(sorted(self._non_voters & self.connections.keys())):
             return f"{wait}; those with an empty disk ({empty}) count only if every witness answers"
@@ -410,7 +418,7 @@ class LedgerDriver:
             # The recovery has assumed other witnesses or domains than the adopted log has.
             if not recovery.is_valid_for(state.membership) or (recovery.requires_proof and not is_proven):
                 continue
-            doubt = "" if is_proven else recovery.describe_doubt(state.membership)
+            doubt = "" if is_proven else recovery.describe_doubt(state)
             must_wait = partial(self.loss_gate.check_log, state, doubt, recovery.find_replaced_batch())
             if doubt and must_wait():
                 await self._wait_for_newer_log(next(retry_delays_s))
@@ -438,6 +446,9 @@ class LedgerDriver:
                 continue
             if must_wait():
                 await self._wait_for_newer_log(next(retry_delays_s))
+                continue
+            if self.loss_gate.has_consent and not recovery.min_epoch:
+                # The consent arrived during this recovery.
                 continue
             loss_records = self.loss_gate.take_start_records(recovery.epoch)
             self._unenrolled_voters.clear()
@@ -591,6 +602,9 @@ class LedgerDriver:
             # The first quorum to answer may omit the one witness that has the records.
             recovery.awaits_all = self.loss_gate.loss is not None
             if self.loss_gate.has_consent:
+                # An absent witness's abandoned log has an unknown epoch, and must never outrank this one.
+                # Epochs rise by less than one per second, so the Unix time exceeds it.
+                recovery.min_epoch = max(int(self._get_wall_time()), 1)
                 recovery.stop_waiting(self.connections.keys() - self.list_stalled_witnesses())
             is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.

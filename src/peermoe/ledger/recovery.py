@@ -63,9 +63,6 @@ def _is_proven(group: Collection[str], replies: Mapping[str, WitnessReply], get_
         return _has_current_voters(group, replies, get_domain)
     # A witness with a new key has no vote, but keeps its log.
     lost = {name for name in group if not (replies[name].is_voter or replies[name].position.last_index)}
-    for names in list_shared_domains(group, get_domain):
-        if lost and lost <= names:
-            lost |= names & _list_unconfirmed(replies)
     return len(lost) < count_majority(len(group))
 
 
@@ -94,7 +91,7 @@ class Recovery:
         self.connected: Collection[str] = ()
         # Otherwise a quorum of current voters does not wait for the other connected witnesses.
         self.awaits_all = False
-        self.epoch = 0
+        self.epoch = self.min_epoch = 0
         # The adopted log from its last committed snapshot on, once recovery is complete.
         self.adopted: list[Batch] | None = None
         self.nonce = nonce
@@ -186,12 +183,15 @@ class Recovery:
         """Return the voters whose positions were read, and that have not failed since."""
         return {name for name, reply in self._positions.items() if reply.is_voter and name in self._replies}
 
-    def describe_doubt(self, membership: Membership) -> str:
+    def describe_doubt(self, state: LedgerState) -> str:
+        membership = state.membership
+        # A witness that is alone in its domain is never confirmed.
+        shared = set[str]().union(*list_shared_domains(membership.names, state.domains.get_witness_domain))
         replies = {name: self._positions[name] for name in membership.names if name in self._positions}
         subjects = {
             "no answer": set(membership.names) - replies.keys(),
             "an empty disk": {name for name, reply in replies.items() if not reply.is_voter},
-            "restarted, perhaps from an old disk": _list_unconfirmed(replies),
+            "restarted, perhaps from an old disk": _list_unconfirmed(replies) & shared,
         }
         return "; ".join(f"{key}: {', '.join(sorted(names))}" for key, names in subjects.items() if names)
 
@@ -227,7 +227,7 @@ class Recovery:
             return
         if self.epoch == 0:
             seen_epochs = (reply.promised_epoch for reply in self._replies.values())
-            self._raise_epoch(max(self._local_tail[-1].epoch, *seen_epochs) + 1)
+            self._raise_epoch(max(max(self._local_tail[-1].epoch, *seen_epochs) + 1, self.min_epoch))
         elif self._poll == 0:
             self._poll, self._promises, self._replies = 1, self._replies, {}
         else:
