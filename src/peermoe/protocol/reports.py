@@ -45,8 +45,9 @@ class ClinicResult(msgspec.Struct, kw_only=True, gc=False):
     accuracy: float | None = None
     comparison: ChannelComparison | None = None
     quality: Quality | None = None
-    # None if it did not finish the round.
-    shifts: tuple[Shift, ...] | None = None
+    # Whether it has sent its closing report. Otherwise its shifts are unknown.
+    has_finished: bool = False
+    shifts: tuple[Shift, ...] = ()
     # Bytes sent to peers, and bytes of background refresh received, since its previous report.
     upload_bytes: int = 0
     refresh_bytes: int = 0

@@ -37,8 +37,8 @@ def test_comparison_with_an_earlier_promotion_of_the_same_name_is_outdated(versi
 
 
 def test_only_a_shift_that_begins_with_a_rollback_is_attributed_to_it():
-    history, shifted = History(), ClinicResult(accuracy=0.3, shifts=("accuracy",))
-    normal = ClinicResult(accuracy=0.8, shifts=())
+    history, shifted = History(), ClinicResult(accuracy=0.3, has_finished=True, shifts=("accuracy",))
+    normal = ClinicResult(accuracy=0.8, has_finished=True, shifts=())
     add_round(history, before=shifted, during=normal, after=normal)
     history.rollback_round = 1
     add_round(history, before=shifted, during=shifted, after=normal)
@@ -50,7 +50,7 @@ def test_only_a_shift_that_begins_with_a_rollback_is_attributed_to_it():
 
 def test_round_that_a_clinic_without_test_notes_does_not_finish_keeps_its_shift():
     history = History()
-    add_round(history, a=ClinicResult(shifts=("label_mix",)))
+    add_round(history, a=ClinicResult(has_finished=True, shifts=("label_mix",)))
     add_round(history, a=ClinicResult())
     assert history.compute_metrics() == {"shifted_clinic_count": 1}
 

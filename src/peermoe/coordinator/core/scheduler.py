@@ -205,7 +205,7 @@ class Scheduler:
             result.accuracy, result.upload_bytes = message.accuracy, message.upload_bytes
             result.refresh_bytes, result.max_staleness = message.refresh_bytes, message.max_staleness
             result.peak_upload_slots, result.comparison = message.peak_upload_slots, message.comparison
-            result.quality, result.shifts = message.quality, message.shifts
+            result.quality, result.shifts, result.has_finished = message.quality, message.shifts, True
 
     def postpone_deadlines(self, delay_s: float) -> None:
         if self.round:

@@ -202,7 +202,7 @@ class History(msgspec.Struct, kw_only=True):
         """A clinic that was not measured counts with its last accuracy, so that absences move no mean."""
         for name, outcome in result.clinics.items():
             clinic = self.get_clinic(name)
-            if outcome.shifts is not None:
+            if outcome.has_finished:
                 self._set_shifts(clinic, outcome.shifts)
             if outcome.accuracy is not None:
                 clinic.accuracy, clinic.accuracy_round = outcome.accuracy, result.round
