@@ -182,7 +182,8 @@ class ClinicNode:
             slot_count=config.upload_slots,
         )
         exchange.read_public = self._read_public_blob
-        witness_name = environment.network.load_identity(config.witness).name if config.witness else None
+        witness = environment.network.load_identity(config.witness) if config.witness else None
+        witness_name, self._witness_key = (witness.name, witness.key) if witness else (None, "")
         link = CoordinatorLink(self._dialer, config.coordinator_addresses, bool(genesis.model.privacy))
         key_pair = KeyPair(environment.get_random_bytes(KEY_BYTES))
         self.context = context = ClinicContext(
@@ -420,6 +421,7 @@ class ClinicNode:
                 domain=config.domain,
                 role=config.role,
                 witness=self._health.health.witness,
+                witness_key=self._witness_key,
                 has_training_notes=config.train and bool(self._health.health.note_count),
                 evidence=self._create_evidence(omits_known=True),
                 capacity_bytes=self._capacity_bytes,

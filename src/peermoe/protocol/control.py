@@ -91,6 +91,8 @@ class Hello(_Message, frozen=True):
     capacity_bytes: Annotated[float, Meta(gt=0)] | None = None
     role: Role = "clinic"
     witness: ShortText | None = None
+    # The fingerprint of its witness's key at the process's start.
+    witness_key: ShortText = ""
     # See `compute_models_digest`. If the ledger's differs, the answer is `AdoptModel`.
     models_digest: ShortText = ""
     # An inbound node's X25519 key, to which authors encrypt its key shares. It outlives the process.

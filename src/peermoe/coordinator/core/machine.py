@@ -268,13 +268,18 @@ class CoordinatorMachine:
         )
         if is_new_process:
             domain = (hello.domain or "").strip().casefold() or None
+            # Quorums depend on the host's domain. The present host's key is revoked after a rotation too.
+            is_former_host = (
+                hello.witness_key in self._state.revoked_keys
+                and self._state.domains.witness_hosts.get(hello.witness or "") != name
+            )
             context.outbox.append_record(
                 ClinicJoined(
                     clinic=name,
                     key=key,
                     domain=domain,
                     role=hello.role,
-                    witness=hello.witness,
+                    witness=None if is_former_host else hello.witness,
                     share_key=hello.share_key or b"",
                 )
             )
