@@ -41,6 +41,16 @@ def test_release_of_one_clinic_is_still_compared_at_the_others():
     assert index.needs_comparison("b", "v1")
 
 
+@pytest.mark.parametrize(("has_default", "is_forced"), [(True, False), (True, True), (False, False)])
+def test_only_a_compared_promotion_for_first_clinics_counts_for_the_others(has_default, is_forced):
+    index = PromotionIndex(default=Promotion("v1", 1) if has_default else None)
+    for version in (2, 3):
+        index.add_promotion(Promotion("v2", version), ["a"], is_forced=is_forced and version == 2)
+    assert index.has_passed_comparison("v2") == (has_default and not is_forced)
+    index.add_promotion(Promotion("v1", 4), ["a"])
+    assert not index.has_passed_comparison("v2")
+
+
 def test_worse_release_needs_force_and_the_trail_names_each_actor(start_cluster, tmp_path):
     cluster = start_cluster("--round-interval", "3600", "--expert-size", "1MB", clinic_count=6)
 

@@ -113,6 +113,11 @@ class OperatorCommands:
         predicates = {"unknown_release": lambda facts: name not in facts.releases}
         response = await self.run_command("POST", "/v1/promotions", body, predicates)
         if response.error == "not_evaluated":
+            if "changed during the comparison" not in response.content["message"]:
+                promoted = {
+                    item.release for key in clinics or oracle.promotions for item in oracle.promotions[key]
+                }
+                assert promoted, f"{response}, although a first promotion is not compared"
             response = await self.run_command("POST", "/v1/promotions", body | {"force": True}, predicates)
         assert response.error != "outside_retention", f"P1: one failure has lost a release: {response}"
         for clinic in (clinics or oracle.promotions) if response.status == 200 else ():

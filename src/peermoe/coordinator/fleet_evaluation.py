@@ -101,7 +101,7 @@ async def compare_releases(
     absences = _describe_failures(failures)
     if subjects != _list_subjects(service.get_view().state, release):
         raise RefusalError("not_evaluated", f"release {release} or a promotion changed during the comparison")
-    if names and not counts:
+    if names and not (counts or state.promotions.has_passed_comparison(release)):
         causes = ", ".join(sorted(set(absences.values()))[:_MAX_LISTED_COUNT])
         raise RefusalError(
             "not_evaluated",

@@ -40,6 +40,8 @@ class PromotionIndex(msgspec.Struct):
     rollback_round: int = -1
     # release -> clinic -> the model that it adopted under a replaced promotion, and must serve again
     approved_digests: dict[str, dict[str, str]] = {}
+    # The releases that have passed the comparison of a promotion for some clinics.
+    compared_releases: set[str] = set()
 
     def needs_comparison(self, clinic: str, release: str) -> bool:
         """Whether the clinic has an approved release, and `release` was never approved for it."""
@@ -47,6 +49,10 @@ class PromotionIndex(msgspec.Struct):
         is_earlier = not self.replaced.get(release, set()).isdisjoint((clinic, _ALL_CLINICS))
         is_default = self.default is not None and self.default.release == release
         return current is not None and not (current.release == release or is_earlier or is_default)
+
+    def has_passed_comparison(self, release: str) -> bool:
+        """Whether a clinic has compared `release`, and still has it as its own promotion."""
+        return release in self.compared_releases and self.find_named_clinic(release) is not None
 
     def get_promotion(self, clinic: str) -> Promotion | None:
         return self.by_clinic.get(clinic, self.default)
@@ -63,9 +69,12 @@ class PromotionIndex(msgspec.Struct):
         clinics: Collection[str],
         actor: object = None,
         renumbered_clinics: Collection[str] = (),
+        is_forced: bool = False,
     ) -> None:
         """Without `clinics`, it replaces every earlier promotion."""
         self.is_last_scheduled = actor == POLICY_ACTOR
+        if not is_forced and any(self.needs_comparison(clinic, promotion.release) for clinic in clinics):
+            self.compared_releases.add(promotion.release)
         for clinic in clinics or self.adoptions:
             if (adoption := self.adoptions.get(clinic)) and adoption.promotion == self.get_promotion(clinic):
                 digests = self.approved_digests.setdefault(adoption.promotion.release, {})
@@ -114,6 +123,7 @@ class PromotionIndex(msgspec.Struct):
     def forget_release(self, release: str) -> None:
         self.replaced.pop(release, None)
         self.approved_digests.pop(release, None)
+        self.compared_releases.discard(release)
         # Only a ledger of release 0.2.0 deletes the release of a revoked clinic.
         for clinic in [name for name, item in self.by_clinic.items() if item.release == release]:
             del self.by_clinic[clinic]

@@ -397,7 +397,11 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 _check_rule(record.name in self.releases.by_name, "the release does not exist", record)
                 version = self.sequence + 1 + self.losses.promotion_offset
                 self.promotions.add_promotion(
-                    Promotion(record.name, version), record.clinics, record.actor, record.renumbered_clinics
+                    Promotion(record.name, version),
+                    record.clinics,
+                    record.actor,
+                    record.renumbered_clinics,
+                    record.is_forced,
                 )
             case records.PromotionAdopted():
                 self._adopt_promotion(record)
