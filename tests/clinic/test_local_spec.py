@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from peermoe.clinic.local_spec import create_current_spec, list_equivalent_model_ids
+from peermoe.clinic.local_spec import create_current_spec, list_equivalent_model_ids, update_release_spec
 from peermoe.columns.declaration import parse_declaration
 from peermoe.config import ApiConfig, ClinicConfig, Credentials, NoteFormat
 from peermoe.data.schema import bind_model_columns
@@ -13,6 +13,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.models import compute_model_id, describe_model, set_model
 from peermoe.ledger.records import ModelDescription, NetworkCreated
 from peermoe.model.conversion import check_filter
+from peermoe.model.privacy import PrivacyBudget
 from peermoe.model.protection import check_protective_options
 from peermoe.model.registry import create_spec, set_training_options
 from peermoe.text import TextFilter, Vocabulary
@@ -61,6 +62,22 @@ def test_only_the_clinic_can_let_a_further_word_pass(tmp_path, vocabulary, own_w
     assert [word for word in (WORD, NAME) if word in filtered] == expected
 
 
+@pytest.mark.parametrize("has_own_words", [False, True])
+def test_coordinator_adds_no_word_in_a_network_that_was_founded_without_a_filter(tmp_path, has_own_words):
+    founded = create_genesis(vocabulary=Vocabulary(is_closed=False))
+    genesis = replace_model(founded, create_genesis(vocabulary=Vocabulary(additions=(NAME,))).model)
+    (path := tmp_path / "words.txt").write_text(WORD)
+    spec = create_current_spec(create_config(vocabulary=path if has_own_words else None), genesis)
+    filtered = TextFilter(spec.vocabulary).filter_text(f"cough {WORD} and {NAME}")
+    assert (WORD in filtered, NAME in filtered) == (has_own_words, False)
+
+
+def test_clinic_of_a_private_network_refuses_a_later_model():
+    founded = create_genesis(privacy=PrivacyBudget(1.0, 1, 3, 1.0, (0.0, 1.0), 1.0))
+    with pytest.raises(InputError, match="differential privacy"):
+        create_current_spec(create_config(), replace_model(founded, create_genesis().model))
+
+
 def test_coordinator_refuses_to_turn_the_filter_off():
     with pytest.raises(InputError, match="only a clinic"):
         check_filter(create_genesis().model, create_genesis(vocabulary=Vocabulary(is_closed=False)).model)
@@ -106,6 +123,21 @@ def test_present_settings_replace_those_of_a_release_column_by_column():
     changed = bind_model_columns(present, spec.get_columns(), sources)
     assert changed.declarations[1].local_unit == changed.declarations[1].unit
     assert changed.fhir_sources == (*present.fhir_sources, sources[0])
+
+
+def test_settings_that_were_declared_after_a_fit_outlast_their_entries():
+    fitted = create_genesis(GLUCOSE, "heartrate:number").model
+    fitted = msgspec.structs.replace(
+        fitted, fhir_sources=("glucose=Observation:1", "heartrate=Observation:2")
+    )
+    notes = NoteFormat(columns=("glucose:number:mmol/L",), fhir_sources=("glucose=Observation:3",))
+    served = update_release_spec(fitted, create_config(notes=notes), [])
+    assert (
+        served.get_columns() == fitted.apply_local_units(notes.columns).get_columns() != fitted.get_columns()
+    )
+    assert served.fhir_sources == ("glucose=Observation:3", "heartrate=Observation:2")
+    for spec in (served, fitted):
+        assert update_release_spec(spec, create_config(), [served, fitted]) == served
 
 
 def test_stored_fit_outlasts_only_a_change_of_training_settings():

@@ -49,16 +49,45 @@ def create_release_spec(
     """
     columns, sources = list(spec.get_columns()[1:]), list[str]()
     for index, column in enumerate(columns):
-        matches = (
-            (served, earlier)
-            for served in served_specs
-            for earlier in served.get_columns()[1:]
-            if earlier.format_declaration() == column.format_declaration()
-        )
         is_removed = column.format_declaration() not in map(Column.format_declaration, current.get_columns())
-        if is_removed and (match := next(matches, None)):
+        if is_removed and (match := _find_served_column(column, served_specs)):
             columns[index] = column if column.local_unit else match[1]
             sources += select_sources(match[0].fhir_sources or (), [column.name])
+    return _replace_settings(spec, config, columns, sources)
+
+
+def update_release_spec(
+    spec: ModelSpec, config: ClinicConfig, served_specs: Sequence[ModelSpec]
+) -> ModelSpec:
+    """Return a fitted release's `spec` with the last declared settings, so that they outlast their entries.
+
+    Those of `config` precede those of `served_specs`, which were served after `spec`, newest first.
+    """
+    columns, sources = list(spec.get_columns()[1:]), list[str]()
+    for index, column in enumerate(columns):
+        served, later = _find_served_column(column, served_specs) or (spec, column)
+        columns[index] = later if later.local_unit else column
+        sources += select_sources(served.fhir_sources or (), [column.name]) or select_sources(
+            spec.fhir_sources or (), [column.name]
+        )
+    notes = remove_other_columns(config.notes, spec.get_columns())
+    return _replace_settings(spec, config, columns, sources).apply_local_units(notes.columns)
+
+
+def _find_served_column(column: Column, served_specs: Sequence[ModelSpec]) -> tuple[ModelSpec, Column] | None:
+    matches = (
+        (served, item)
+        for served in served_specs
+        for item in served.get_columns()[1:]
+        if item.format_declaration() == column.format_declaration()
+    )
+    return next(matches, None)
+
+
+def _replace_settings(
+    spec: ModelSpec, config: ClinicConfig, columns: list[Column], sources: Sequence[str]
+) -> ModelSpec:
+    """`config`'s FHIR sources precede `sources`."""
     if columns != list(spec.get_columns()[1:]):
         spec = msgspec.structs.replace(spec, declarations=tuple(columns))
     bound = bind_model_columns(config.notes, spec.get_columns(), sources)

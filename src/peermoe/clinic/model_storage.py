@@ -19,6 +19,7 @@ from peermoe.clinic.local_spec import (
     create_current_spec,
     create_local_spec,
     create_release_spec,
+    update_release_spec,
 )
 from peermoe.clinic.release_settings import read_release_settings
 from peermoe.config import ClinicConfig
@@ -120,8 +121,13 @@ class ModelStorage:
         return storage
 
     def complete_manifest(self, manifest: Manifest) -> Manifest:
-        """Give a manifest of format 1 its model, with the present settings. Raises RefusalError."""
+        """Give it the last declared settings, and one of format 1 also its model. Raises RefusalError."""
         model = manifest.model or self.describe_release_model(manifest.model_id, is_legacy=True)
+        # A fit that has never been served may be newer than the served releases' settings.
+        served = read_release_settings(self._config) if manifest.is_approved or not manifest.model else ()
+        with _convert_load_errors():
+            spec = update_release_spec(model.spec, self._config, [item.model.spec for item in served])
+        model = msgspec.structs.replace(model, spec=spec)
         return msgspec.structs.replace(manifest, model=model, format_version=MANIFEST_FORMAT_VERSION)
 
     def open_manifest_model(self, manifest: Manifest) -> "ModelStorage":

@@ -22,7 +22,7 @@ def restrict_spec(spec: ModelSpec, founding: ModelSpec) -> ModelSpec:
     """Return `spec` with the founding model's filter and options wherever those are stricter."""
     spec = msgspec.structs.replace(spec, options=spec.options | _find_stricter_options(spec, founding))
     given, limit = (item.vocabulary or Vocabulary() for item in (spec, founding))
-    if not limit.is_closed or (given.is_closed and {*given.additions} <= {*limit.additions}):
+    if {*given.additions} <= {*limit.additions} and (given.is_closed or not limit.is_closed):
         return spec
     additions = {*limit.additions}.intersection(given.additions if given.is_closed else limit.additions)
     return msgspec.structs.replace(spec, vocabulary=Vocabulary(additions=tuple(sorted(additions))))
