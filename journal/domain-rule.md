@@ -58,6 +58,7 @@ Status does not count envelopes. An absent domain may have been destroyed with i
 | A domain is away, or only two exist | Status showed 0 | Unmerged masked contributions count as under-replicated. |
 | Two domains have clinics | Three unmaskers | Two, so the failure of one skips that round's shared step. |
 | A node's TLS key leaks | No envelope could be read | With a blob, its one share can. |
+| A domain has not started since the upgrade | Saves went on without its share | They [wait](bugs/upgrade-save-lacks-third-share.md), and status says why. |
 
 The speed is about the same. These compare 25011565 with its parent, on a machine that others were loading:
 

@@ -49,3 +49,15 @@ an unmasked contribution.
 
 While only two of three domains can hold, the rule is waived, because the alternative is two shares in one domain. A random schedule then ended such an outage, saw no deficit, and destroyed
 the domain of the author and one holder. The waiver now follows the ledger's record of available domains, and each change of that record checks every masked contribution again.
+
+## A destroyed term
+
+If a sealed term's blob or one of its seeds is destroyed, its whole batch is retired, with the other clinics' intact terms. No fix keeps both them and the
+promise that no contribution is in two sums:
+
+1. The holders may answer as soon as the seal commits, and a root can open the sum before any record says so.
+2. The holders that answered and that root can then fail. The survivors' states are the same as in a history in which nobody answered.
+3. So any rule that reseals the rest also does so after the first sum was opened. Whoever has both sums subtracts them, and reads the destroyed term.
+
+A record before each answer does not help: the term can be destroyed right after it. Nor can the authors mask their updates again, since the sums' difference
+stays the same. It takes the loss of two domains, or of two nodes without domains, before the merge. `test_batch_with_a_destroyed_term_is_retired_whole` shows it.

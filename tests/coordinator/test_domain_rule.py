@@ -4,6 +4,7 @@ In `domains`, each letter is the domain of one clinic, and None is an undeclared
 """
 
 import pytest
+from msgspec.structs import replace
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core import events
@@ -99,6 +100,18 @@ def test_absent_domains_key_is_known_after_a_takeover():
     assignment = request_holders(network)
     assert len(assignment.holders[0]) == 2 and "c3" in assignment.reserve_holders
     assert assignment.keys["c3"] == network.state.domains.share_keys["c3"]
+
+
+@pytest.mark.parametrize(("first_failed", "last_failed"), [("c3", "c5"), ("c5", "c3")])
+def test_new_coordinator_chooses_the_key_of_the_node_that_failed_last(first_failed, last_failed):
+    network = MaskedNetwork(6, domains="xxyzyz")
+    stop_clinics(network, first_failed)
+    network.advance_time(20)
+    network.names.remove(last_failed)
+    for _ in range(2):
+        network.start_coordinator(20)
+    reserve_holders = request_holders(network).reserve_holders
+    assert last_failed in reserve_holders and first_failed not in reserve_holders
 
 
 def test_save_after_the_authors_failure_is_counted_and_repaired():
@@ -236,6 +249,38 @@ def test_pending_contribution_with_two_shares_in_one_domain_still_merges():
     network.announce_experts([])
     network.complete_merge()
     assert len(network.list_records(records.VersionCommitted)[0].contributions) == len(authors)
+
+
+def create_partly_upgraded_network():
+    """The ledger has no share keys, as in release 0.4.0, and c3 has not started since."""
+    network = MaskedNetwork(5, domains="xxyzz", outbound_names=["c4"])
+    network.records = [
+        replace(record, share_key=None) if isinstance(record, records.ClinicJoined) else record
+        for record in network.records
+    ]
+    network.names = ["c4", "c0", "c1", "c2"]
+    network.start_coordinator(20)
+    return network
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_save_waits_for_the_first_share_key_of_the_third_domain(is_revoked):
+    network, names = create_partly_upgraded_network(), ["c1", "c2"]
+    key_hints = list_key_hints(network, names)
+    network.report_shares("c0", network.declare_contribution("c0", names, key_hints=key_hints), [0, 1])
+    assert not network.list_records(records.ContributionSaved)
+    assert list_warnings(network)[0].endswith("such as c3.")
+    if is_revoked:
+        network.send_event(events.RevocationRequested("c3", discards_copies=True))
+        network.advance_time(2)
+        network.declare_contribution("c0", names, key_hints=key_hints)
+        assert network.list_records(records.ContributionSaved)
+    else:
+        network.open_session("c3")
+        network.declare_contribution("c0", names, key_hints=key_hints)
+        assert network.get_latest(control.Holders)["c0"].lacks_shares
+        save_with_third_envelope(network)
+    assert not any("announced no key" in text for text in list_warnings(network))
 
 
 def test_report_of_the_only_live_holder_starts_no_further_upload():

@@ -23,6 +23,11 @@ def _list_stall_warnings(state: LedgerState, holders: Collection[str]) -> list[s
             "Saves and merges wait, because fewer than two domains can hold copies; start or enrol an "
             "inbound node in another domain."
         ]
+    if state.genesis.is_masked and _count_domains(counts) == 2 and (names := index.list_keyless_members()):
+        return [
+            "Saves can wait, because a third domain has announced no key for its key shares; start one of "
+            f"its inbound nodes on this release, or revoke its absent nodes, such as {', '.join(names[:5])}."
+        ]
     return [
         f"{name} cannot save, because all other nodes that can hold copies are in one domain."
         for name in (sorted(holders) if _count_domains(counts) == 2 else ())

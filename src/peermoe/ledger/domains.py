@@ -23,10 +23,17 @@ class DomainIndex(msgspec.Struct):
     witness_hosts: dict[str, str] = {}
     # By inbound member, the public key to which authors encrypt its key shares.
     share_keys: dict[str, bytes] = {}
+    # By domain, the last recorded owner of a share key that could hold a copy.
+    key_owners: dict[str, str] = {}
+    # The members of holders' domains that last joined on a release without share keys. None while all did.
+    unannounced_members: set[str] | None = None
 
     def add_join(self, record: ClinicJoined) -> dict[str, str]:
         """Like the other changes, it returns the declared domain that each moved member has left."""
         name = record.clinic
+        if record.share_key is not None and self.unannounced_members is None:
+            domains = self.available | self.missing
+            self.unannounced_members = {key for key, domain in self.by_clinic.items() if domain in domains}
         self._forget_declarations(name)
         if record.domain:
             self.configured[name] = record.domain
@@ -48,6 +55,9 @@ class DomainIndex(msgspec.Struct):
     def set_availability(self, record: DomainsAvailable) -> None:
         self.missing = (self.missing | self.available).difference(record.domains)
         self.available = set(record.domains)
+        self.key_owners |= {
+            self.by_clinic[name]: name for name in record.key_owners if name in self.by_clinic
+        }
 
     def remove_member(self, name: str) -> dict[str, str]:
         self._forget_declarations(name)
@@ -59,6 +69,13 @@ class DomainIndex(msgspec.Struct):
         domains = map(self.by_clinic.get, members if self.by_clinic else ())
         first = next(domains, None)
         return any(domain != first for domain in domains)
+
+    def list_keyless_members(self) -> list[str]:
+        """Return the unannounced members of the domains that could hold once, and have no share key yet."""
+        if not self.unannounced_members:
+            return []
+        domains = (self.available | self.missing).difference(map(self.by_clinic.get, self.share_keys))
+        return sorted(name for name in self.unannounced_members if self.by_clinic.get(name) in domains)
 
     def get_witness_domain(self, witness: str) -> str | None:
         return self.by_clinic.get(self.witness_hosts.get(witness, ""))
@@ -74,6 +91,8 @@ class DomainIndex(msgspec.Struct):
     def _forget_declarations(self, name: str) -> None:
         self.configured.pop(name, None)
         self.share_keys.pop(name, None)
+        if self.unannounced_members:
+            self.unannounced_members.discard(name)
         self.storage_peers.discard(name)
         self.witness_hosts = {key: host for key, host in self.witness_hosts.items() if host != name}
 

@@ -239,7 +239,8 @@ class ClinicJoined(_Record, frozen=True, kw_only=True, tag="clinic_joined"):
     role: Role = "clinic"
     witness: str | None = None
     # An inbound node's `Hello.share_key`, so that a share can be encrypted to it while it is absent.
-    share_key: bytes = b""
+    # It is empty for other nodes, and None before release 0.5.0.
+    share_key: bytes | None = None
 
 
 class DomainAssigned(OperatorRecord, frozen=True, kw_only=True, tag="domain_assigned"):
@@ -253,6 +254,8 @@ class DomainsAvailable(_Record, frozen=True, kw_only=True, tag="domains_availabl
     """From now on, these are the domains in which some member can hold a copy."""
 
     domains: tuple[str, ...]
+    # One such member with a share key for each of them, which a later coordinator prefers for envelopes.
+    key_owners: tuple[str, ...] = ()
 
 
 class TrainersChanged(_Record, frozen=True, kw_only=True, tag="trainers_changed"):

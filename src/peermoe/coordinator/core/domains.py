@@ -40,6 +40,8 @@ class FailureDomains:
         self._inbound_names: dict[str, set[str]] = defaultdict(set)
         # The owners of a share key in up to three domains. None if outdated.
         self._key_owners: list[str] | None = None
+        # The domains of those, and of the members that may still announce a key. None if outdated.
+        self._key_domains: set[Domain] | None = None
         self._update_layout()
 
     def get_domain(self, name: str) -> Domain:
@@ -95,10 +97,21 @@ class FailureDomains:
             return []
         if self._key_owners is None:
             names = sorted(self._index.share_keys.keys() - self._outbox.state.excluded_clinics.keys())
+            # A new coordinator cannot tell a recent failure from an old one, but the ledger can.
+            names.sort(key=lambda name: self._index.key_owners.get(self.declared.get(name, "")) != name)
             owners = self.spread_names(sorted(names, key=self._availability.get_absence_s))[:SHARE_COUNT]
             self._key_owners = owners[: self.count_domains(owners)]
         others = [name for name in self._key_owners if self.get_domain(name) != self.get_domain(author)]
         return others[:2] if len(others) >= 2 else []
+
+    def awaits_share_key(self, author: str) -> bool:
+        """Whether the author lacks reserve holders only because a domain has not announced a key yet."""
+        if not (self.declared and self._index.unannounced_members) or self.list_reserve_holders(author):
+            return False
+        if self._key_domains is None:
+            names = [*(self._key_owners or ()), *self._index.list_keyless_members()]
+            self._key_domains = set(map(self.get_domain, names))
+        return len(self._key_domains - {self.get_domain(author)}) >= 2
 
     def index_member(self, name: str, is_inbound: bool) -> None:
         """Call it after each change of the member's domain or address."""
@@ -125,10 +138,22 @@ class FailureDomains:
             max_count = 1 if domain and self.declared else SHARE_COUNT
             accepting_count += len(list(islice(filter(self._availability.can_accept, names), max_count)))
         self.accepting_count = min(accepting_count, SHARE_COUNT)
-        if available != self._index.available:
-            self._outbox.append_record(DomainsAvailable(domains=tuple(sorted(available))))
+        domains = tuple(sorted(available))
+        key_owners = tuple(filter(None, map(self._choose_key_owner, domains))) if self.declared else ()
+        if available != self._index.available or any(
+            self._index.key_owners.get(self.declared[name]) != name for name in key_owners
+        ):
+            self._outbox.append_record(DomainsAvailable(domains=domains, key_owners=key_owners))
+
+    def _choose_key_owner(self, domain: str) -> str | None:
+        """Keep the recorded one while it can hold, because each change is a record."""
+        names, recorded = self._inbound_names[domain], self._index.key_owners.get(domain, "")
+        if recorded in names and self._availability.can_hold(recorded):
+            return recorded
+        owners = (name for name in names if name in self._index.share_keys and name in self.declared)
+        return min(filter(self._availability.can_hold, owners), default=None)
 
     def _update_layout(self) -> None:
         is_divided = self._index.has_several_domains(self._outbox.state.joined_sequences)
         self.declared = self._index.by_clinic if is_divided else {}
-        self._key_owners = None
+        self._key_owners = self._key_domains = None

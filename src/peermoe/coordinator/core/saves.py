@@ -144,6 +144,9 @@ class SaveTracker:
         if masking:
             keepers = list_live_keepers(fleet, reports, author)
             is_protected = survives_one_failure(keepers, fleet.domains.get_domain)
+            # The author repeats its declaration, and is asked for a third envelope once the key is known.
+            if not is_protected and fleet.domains.awaits_share_key(author):
+                return
             # During a fold, the author repeats its declaration, which the fold's outcome then decides.
             if not (is_protected or self._has_enough_envelopes(pin, message, keepers)) or self._is_folding(
                 lineage
