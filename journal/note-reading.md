@@ -43,6 +43,12 @@ After changes made on every second test note, that half had 1.7%, mostly for rar
 A break is a wrap if the line is visibly incomplete, or if it is full at the note's width. Short lines are as often a list, and joining those would extend a denial, so they stay apart.
 Of 800 notes of each generator and of NEISS, at most 0.6% read differently when wrapped at 60 or 72 characters, and 2 to 13% at 20 to 40. The difference is a full stop.
 
+## Regressions of the first version
+
+A second tester found that several of these rules guessed in the unsafe direction. Where a denial's reach or a text's visibility is uncertain, the finding now stays: see
+[denials](bugs/denial-reaches-next-findings.md), [HTML](bugs/visible-html-is-dropped.md), [routine remarks](bugs/routine-remarks-abstain.md) and [critical input](bugs/critical-input-gets-mild-label.md).
+The figures in this file were measured before those fixes.
+
 ## Results
 
 Simulator, one run each, on seeds that chose nothing. Percent of the test notes; an abstention counts as wrong. Revision 1 has the new abstentions too. The NEISS diagnosis and short rows compare with the code before this change.

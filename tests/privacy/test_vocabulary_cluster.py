@@ -10,7 +10,7 @@ from peermoe.protocol.answers import IgnoredField, Predictions
 from tests.support.cluster import LocalCluster
 from tests.support.commands import PEERMOE
 
-NOTE = "45yo F c/o sore throat. denies drooling. with fever"
+NOTE = "45yo F c/o sore throat. denies drooling. with cough"
 VARIANTS = [
     NOTE,
     NOTE.replace(". ", ".\u00a0"),
@@ -28,9 +28,12 @@ def check_rows(rows, is_name_removed):
     """A word that passes the filter reaches the model, which has not trained it."""
     assert all(row["probabilities"] == rows[0]["probabilities"] for row in rows[: 3 + is_name_removed])
     words = [" ".join(entry["reason"] for entry in row["ignored"]).split() for row in rows]
-    assert words[0] == words[1] == words[2]
-    assert set(words[4]) == {*words[0], "untrained_words:", "zzyzx"}
-    assert ("name_or_identifier" in words[3]) == is_name_removed == ("quarrington" not in words[3])
+    assert [row["ignored"] for row in rows[:3]] == [[], [], []]
+    assert words[4] == ["untrained_words:", "zzyzx"]
+    if is_name_removed:
+        assert rows[3]["ignored"] == [{"field": "text", "reason": "name_or_identifier"}]
+    else:
+        assert "quarrington" in words[3] and "name_or_identifier" not in words[3]
 
 
 def export_vocabulary(cluster):

@@ -20,6 +20,7 @@ def list_negated_words(text):
         *("Denies:\nfever\nrash\n", "Denies:\r\n- fever\r\n- rash", "**Denies:**\n\n1. fever\n2. rash"),
         *("Pertinent negatives:\n\u2022 fever\n\u2022 rash", "ROS negative for:\nfever\nrash"),
         *("Denies any of the following: fever, rash", "denies\nfever or\nrash", "Absent: fever, rash"),
+        "Walked in. Pt denies\nfever or rash\n",
         *("Fever: False\nRash: not present", "Fever\nNo\nRash\nNo", "\u00d8 fever, \u00f8 rash"),
         *("\u274c fever\n\u274c rash", "<h3>Denies</h3><ul><li>fever</li><li>rash</li></ul>"),
     ],
@@ -43,6 +44,22 @@ def test_template_denies_only_its_own_findings(denial):
 )
 def test_finding_on_a_later_line_stays_affirmed(text):
     assert list_negated_words(text) == {"fever"}
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        *("- trauma denied\n- ", "1. trauma denied\n2. ", "- pt denies\n- ", "Smoking denied\n- "),
+        *("<ul><li>trauma denied</li><li>", "Smoking:\nDenies\n- ", "- reflexes absent\n- "),
+        *("Smoking: pt denies\n", "Allergies: denies any\n", "Asked about alcohol, denies\n"),
+        *("Smoker: is not\n", "Walked in with his wife at noon, and trauma denied\n"),
+        *("Covid: negative Symptoms: ", "Covid negative Symptoms: ", "Alcohol: denies\tSymptoms: "),
+        *("Drugs: denies Symptoms:\n- ", "Pertinent positives and negatives: ", "Positives/negatives:\n- "),
+    ],
+)
+@pytest.mark.parametrize("findings", ["syncope, rash", "Syncope, rash", "SYNCOPE"])
+def test_complete_denial_does_not_negate_later_findings(prefix, findings):
+    assert list_negated_words(f"58 yo M\n{prefix}{findings}") == set()
 
 
 @pytest.mark.parametrize(

@@ -46,6 +46,25 @@ def test_plain_text_with_the_same_characters_is_kept(text):
     assert normalise_text(text) == text
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "<style>@media print{.a{display:none}} .b{display:none}</style><p class=a>seizure<i class=b>no</i>",
+        "<style media='print'>.a{display:none}</style><p class=a>seizure</p>",
+        "<style>.a{display:none} .a.b{display:block}</style><p class=a>no</p><p class='a b'>seizure</p>",
+        "<style>.a{display:none} @media screen{.a{display:block}}</style><p class=a>seizure</p>",
+        "<style>.a{display:none}</style><p class=a style='display:block'>seizure</p>",
+        "<style>i{display:inline} .a{display:none} .a{color:red}</style><i class=a>no </i>seizure",
+        "<div style='font-size:0'>no<div style='font-size:13px'>seizure</div></div>",
+        "<div style='visibility:hidden'>no <b style='visibility:visible'>seizure</b></div>",
+        "<div style='display:none'><b style='display:block'>no</b></div>seizure",
+        "<S>seizure</S> <O></O>",
+    ],
+)
+def test_conditional_or_overridden_hiding_keeps_text(text):
+    assert normalise_text(text) == "seizure"
+
+
 def test_form_controls_and_source_indentation():
     document = '<p>no\n    fever</p><label><input type="checkbox" checked>seizure</label>'
     assert normalise_text(document) == "no fever. [x] seizure"

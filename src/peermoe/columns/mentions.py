@@ -223,6 +223,12 @@ class MentionReader:
                 unread_columns += _find_series_columns(match, previous_end, previous_cells)
             used = [cell for cell in mentioned if self._is_preferred(cell, cells.get(cell.column))]
             if used or (mentioned and self._implicit_names.issuperset(cell.column for cell in mentioned)):
+                if unread_columns is not None:
+                    unread_columns += [
+                        cell.column
+                        for cell in mentioned
+                        if cell.column in self._implicit_names and _is_opposite(cell, cells.get(cell.column))
+                    ]
                 cells |= {cell.column: cell for cell in used}
                 parts.append(text[kept_start:start].rstrip(" ,"))
                 kept_start = match.end()
@@ -462,6 +468,15 @@ class MentionReader:
 
 def _rank_value(cell: Cell) -> tuple[bool, int, int]:
     return is_critical_cell(cell), count_abnormal_levels(cell), len(list_passed_levels(cell))
+
+
+def _is_opposite(cell: Cell, other: Cell | None) -> bool:
+    """Whether the values are on opposite sides of normal, and the one that is not used may be urgent."""
+    if other is None:
+        return False
+    unused, used = sorted((cell, other), key=_rank_value)
+    is_severe = is_critical_cell(unused) or count_abnormal_levels(unused) > 1
+    return is_severe and set(list_passed_levels(unused)).isdisjoint(list_passed_levels(used))
 
 
 def _is_denied(label: re.Match[str], value_start: int) -> bool:

@@ -8,6 +8,7 @@ from typing import Final
 from peermoe.text.emergency_list import EMERGENCY_TERMS
 from peermoe.text.negation import is_symptom
 from peermoe.text.phrases import ADJUNCT_WORDS, continues_phrase
+from peermoe.text.vital_functions import SUBJECT_WORDS
 from peermoe.text.vocabulary import FUNCTION_WORDS, find_word_kind
 
 # Every typographic bullet has become this one, at the start of a line.
@@ -16,10 +17,17 @@ BULLET: Final = "\u2022"
 _CLAUSE_ENDINGS: Final = tuple(".,;:|?!")
 _MARKER_PATTERN: Final = re.compile(rf"{BULLET} *|[-*o] +|[-*](?=[^\W\d])|\(?(?:\d\d?|[a-z])[.)] +(?=\D)")
 _DENIAL_HEADING_PATTERN: Final = re.compile(
-    r"\b(?:den(?:ies|ied|ying)|(?:neg|negative) for|negatives|without|absent|no(?= \w+ of|:))"
-    r"(?: any| \w+ of)?(?: (?:of )?the following)?(?: symptoms)?[ *_]*(?P<colon>:?)[ *_]*$",
+    r"\b(?:den(?:ies|ied|ying)|(?:neg|negative) for|(?<![/&])(?<![/&] )(?<!and )negatives|without|absent"
+    r"|no(?= \w+ of|:))(?: any| \w+ of)?(?: (?:of )?the following(?: symptoms)?)?[ *_]*(?P<colon>:?)[ *_]*$",
     re.I,
 )
+# What may precede a denial that has no object yet. Any other word may be that object: `fever denied`.
+_DENIAL_PREFIX_PATTERN: Final = re.compile(
+    r"[ #*_]*(?:(?:pt|patient|he|she|also|ros|pertinent|relevant) ){0,3}", re.I
+)
+_FINAL_DENIAL_PATTERN: Final = re.compile(r"\bdenie[sd](?: any)?$", re.I)
+_POSTFIX_DENIAL_PATTERN: Final = re.compile(r"\w (?:denied|neg|negative)$", re.I)
+_DENIED_FIELD_PATTERN: Final = re.compile(r"(?:[:=?]| -) ?(?:\w+ ){0,2}(?:denie[sd]|not)(?: any)?$", re.I)
 _ITEM_PATTERN: Final = re.compile(r"[^\W\d][^\d:.;?+\[]{0,60}[.;]?")
 _LABEL_PATTERN: Final = re.compile(r"[^\W\d][\w /()-]{0,24}[:?]")
 _ANSWER_PATTERN: Final = re.compile(
@@ -59,6 +67,17 @@ def _remove_marker(line: str) -> str:
     return line[marker.end() :] if (marker := _MARKER_PATTERN.match(line)) else line
 
 
+def _is_bare_heading(heading: re.Match[str], previous: str, item: str) -> bool:
+    """Whether a denial without a colon governs `item`. It may instead answer `previous`, or be a sibling."""
+    line = heading.string
+    return bool(
+        _MARKER_PATTERN.match(item)
+        and _get_marker_style(line) != _get_marker_style(item)
+        and _DENIAL_PREFIX_PATTERN.fullmatch(_remove_marker(line[: heading.start()]))
+        and not (_ANSWER_PATTERN.fullmatch(line) and previous.endswith((":", "?")))
+    )
+
+
 def _join_denied_lists(lines: Sequence[str]) -> list[str]:
     """Rewrite a heading such as `Denies:`, and the findings below it, as one sentence."""
     result, index = list[str](), 0
@@ -75,12 +94,10 @@ def _join_denied_lists(lines: Sequence[str]) -> list[str]:
             and (stop == start or _MARKER_PATTERN.match(lines[stop]) or not lines[stop - 1].endswith("."))
         ):
             stop += 1
-        # Without a colon, the cue may answer the line above, unless a marked list follows.
-        is_answer = _ANSWERED_PATTERN.search(line[-_MAX_ENDING_LENGTH:])
         if (
             heading
             and stop > start
-            and (heading["colon"] or (_MARKER_PATTERN.match(lines[start]) and not is_answer))
+            and (heading["colon"] or _is_bare_heading(heading, result[-1] if result else "", lines[start]))
         ):
             items = (_remove_marker(item).rstrip(".,; ") for item in lines[start:stop])
             result += [f"{line.rstrip(' *_:')}: {', '.join(items)}", ""]
@@ -133,12 +150,20 @@ def _continues_line(previous: str, line: str, following: str, width: int | None)
     is_new_sentence = first_word.istitle() and first_word.isalpha() and len(first_word) > 1
     if is_answered or (_ANSWER_PATTERN.fullmatch(line) and previous.endswith((":", "?"))):
         return False
-    if open_ending := _OPEN_ENDING_PATTERN.search(ending):
-        return not (is_new_sentence and open_ending["cue"] and not last.startswith("denie"))
-    if not (width and _is_full(line, following, width)) or is_new_sentence:
+    is_full = bool(width and _is_full(line, following, width))
+    # A denial that may be complete must not reach the next line's finding.
+    if first.encode() not in SUBJECT_WORDS and _DENIED_FIELD_PATTERN.search(ending):
         return False
-    # A denial that is complete must not reach the next line's finding.
-    if _NEGATED_CLAUSE_PATTERN.search(ending) and is_symptom(last.encode()):
+    if open_ending := _OPEN_ENDING_PATTERN.search(ending):
+        if denial := _FINAL_DENIAL_PATTERN.search(ending):
+            is_bare = _DENIAL_PREFIX_PATTERN.fullmatch(re.split("[.;|]", ending[: denial.start()])[-1])
+            return not is_new_sentence and bool(is_full or is_bare)
+        is_cue = open_ending["cue"] or (last == "not" and first.encode() not in SUBJECT_WORDS)
+        return not (is_new_sentence and is_cue)
+    if not is_full or is_new_sentence:
+        return False
+    is_complete = is_symptom(last.encode()) or _POSTFIX_DENIAL_PATTERN.search(ending)
+    if is_complete and _NEGATED_CLAUSE_PATTERN.search(ending):
         tokens = [word.encode() for word in (".", last, first, second, ".")]
         return first in FUNCTION_WORDS or tokens[2] in ADJUNCT_WORDS or continues_phrase(tokens, 2)
     return True

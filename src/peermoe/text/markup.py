@@ -7,6 +7,7 @@ from html.parser import HTMLParser
 from typing import Final
 
 from peermoe.text.line_breaks import BULLET
+from peermoe.text.style_sheet import StyleSheet
 
 _BLOCK_TAGS: Final = frozenset(
     """address article aside blockquote body br caption center dd details div dl dt fieldset figcaption figure
@@ -31,14 +32,9 @@ _OPENING_PATTERN: Final = re.compile(
 )
 _END_TAG_PATTERN: Final = re.compile(r"</([a-z][\w:-]*+)\s*+>", re.I)
 _BOOLEAN_ATTRIBUTES: Final = frozenset(("checked", "disabled", "hidden", "nowrap", "readonly", "selected"))
-_HIDING_STYLE_PATTERN: Final = re.compile(
-    r"line-through|display\s*:\s*none|visibility\s*:\s*(?:hidden|collapse)|mso-hide\s*:\s*all"
-    r"|(?<![\w-])(?:font-size|opacity)\s*:\s*0(?![.\d])|(?<![\w-])color\s*:\s*transparent",
-    re.I,
-)
-_CSS_RULE_PATTERN: Final = re.compile(r"(?<![^{}])([^{}]++)\{([^{}]*+)\}")
-_STYLE_SHEET_PATTERN: Final = re.compile(r"<style[^<>]*+>((?:<!--|[^<])*+)", re.I)
-_CSS_COMMENT_PATTERN: Final = re.compile(r"/\*[^*]*+\*/|<!--|-->")
+# HTML has no `<o>`, and no use for an `<a>` without attributes. Beside them, `<s>` is a SOAP note's section.
+_SOAP_EVIDENCE_PATTERN: Final = re.compile(r"<[oa]>", re.I)
+_SOAP_TAG_PATTERN: Final = re.compile(r"</?[soa]>", re.I)
 # The indentation of a document's source is no line break.
 _INDENTATION_PATTERN: Final = re.compile(r"\r?\n[ \t]+|^\r?\n|\r?\n\Z")
 # Only in a document is `a&ltb` a reference, and `&acute;` no word.
@@ -58,44 +54,31 @@ _STRUCK_PATTERN: Final = re.compile(
 _MAX_PASS_COUNT: Final = 2
 
 
-def _list_hiding_selectors(document: str) -> set[str]:
-    """Return the simple selectors, such as `.deleted` or `span#a`, whose rule hides or strikes out text."""
-    sheets = _CSS_COMMENT_PATTERN.sub("", "".join(_STYLE_SHEET_PATTERN.findall(document)))
-    rules = (rule for rule in _CSS_RULE_PATTERN.findall(sheets) if _HIDING_STYLE_PATTERN.search(rule[1]))
-    return {
-        selector.split()[-1].lower()
-        for selectors, _ in rules
-        for selector in selectors.split(",")
-        if re.fullmatch(r"\s*+[\w.#-]++\s*+|[^.#]*\s[\w-]*+[.#][\w-]++\s*+", selector)
-    }
-
-
 class _TextExtractor(HTMLParser):
-    def __init__(self, hiding_selectors: set[str]) -> None:
+    def __init__(self, style_sheet: StyleSheet) -> None:
         super().__init__()
         self.parts: list[str] = []
-        self._hiding_selectors = hiding_selectors
-        # The name of each open element, and whether its text is hidden.
-        self._stack: list[tuple[str, bool]] = []
+        self._style_sheet = style_sheet
+        # The name of each open element, and the CSS properties that hide its text.
+        self._stack: list[tuple[str, frozenset[str]]] = []
         self._open_counts = Counter[str]()
         # It precedes the next text, which may be in a paragraph of the list item.
         self._bullet = ""
 
     @property
-    def _is_hidden(self) -> bool:
-        return bool(self._stack) and self._stack[-1][1]
+    def _hiding_properties(self) -> frozenset[str]:
+        return self._stack[-1][1] if self._stack else frozenset()
 
-    def _hides_text(self, tag: str, attributes: dict[str, str]) -> bool:
-        names = [f".{name}" for name in attributes.get("class", "").split()] + [f"#{attributes.get('id')}"]
-        return bool(
+    def _compute_hiding_properties(self, tag: str, attributes: dict[str, str]) -> frozenset[str]:
+        if (
             tag in _HIDDEN_TAGS
             or "hidden" in attributes
             or (tag == "option" and "selected" not in attributes)
             # The narrative of a CDA document.
             or attributes.get("revised") == "delete"
-            or _HIDING_STYLE_PATTERN.search(attributes.get("style", ""))
-            or not self._hiding_selectors.isdisjoint([tag, *names, *(tag + name for name in names)])
-        )
+        ):
+            return frozenset(["display"])
+        return self._style_sheet.compute_hiding_properties(tag, attributes, self._hiding_properties)
 
     def _separate_text(self, tag: str) -> None:
         if tag == "br" or (tag in _BLOCK_TAGS and self.parts and not self.parts[-1].endswith("\n")):
@@ -115,17 +98,17 @@ class _TextExtractor(HTMLParser):
         # The next such element implies the end tag.
         if tag in ("li", "p", "td", "tr") and self._stack and self._stack[-1][0] == tag:
             self._close_element(tag)
-        is_hidden = self._is_hidden or self._hides_text(tag, attributes)
+        hiding_properties = self._compute_hiding_properties(tag, attributes)
         self._separate_text(tag)
         self._bullet = BULLET if tag in ("item", "li") else self._bullet
-        if tag == "input" and not is_hidden:
+        if tag == "input" and not hiding_properties:
             if (kind := attributes.get("type", "text")) in ("checkbox", "radio"):
                 self._bullet = ""
                 self.parts.append(" [x] " if "checked" in attributes else " [ ] ")
             elif kind in ("number", "text"):
                 self.parts.append(f" {dict(attrs).get('value') or ''} ")
         if tag not in _VOID_TAGS:
-            self._stack.append((tag, is_hidden))
+            self._stack.append((tag, hiding_properties))
             self._open_counts[tag] += 1
 
     def handle_endtag(self, tag: str) -> None:
@@ -136,7 +119,7 @@ class _TextExtractor(HTMLParser):
             self.parts.append("\n")
 
     def handle_data(self, data: str) -> None:
-        if self._is_hidden or (data.isspace() and self.parts and self.parts[-1].endswith("\n")):
+        if self._hiding_properties or (data.isspace() and self.parts and self.parts[-1].endswith("\n")):
             return
         is_flowing = any(self._open_counts[tag] for tag in ("p", "li", "td")) and not self._open_counts["pre"]
         self.parts.append(self._bullet + (_INDENTATION_PATTERN.sub(" ", data) if is_flowing else data))
@@ -145,6 +128,8 @@ class _TextExtractor(HTMLParser):
 
 def _convert_html(text: str) -> str:
     closed_names = {name.lower() for name in _END_TAG_PATTERN.findall(text)}
+    if "s" in closed_names and _SOAP_EVIDENCE_PATTERN.search(text):
+        text = _SOAP_TAG_PATTERN.sub("<br>", text)
     last_comment_end, tag_count = text.rfind("-->"), 0
 
     def escape_comparison(match: re.Match[str]) -> str:
@@ -163,7 +148,7 @@ def _convert_html(text: str) -> str:
     document = _OPENING_PATTERN.sub(escape_comparison, re.sub(r"&(?!#?\w{1,8};)", "&amp;", text))
     if not tag_count:
         return _ENTITY_PATTERN.sub(lambda match: unescape(match[0].lower()), text)
-    extractor = _TextExtractor(_list_hiding_selectors(text))
+    extractor = _TextExtractor(StyleSheet(text))
     extractor.feed(document)
     extractor.close()
     return "".join(extractor.parts)

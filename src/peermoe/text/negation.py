@@ -25,6 +25,7 @@ ANSWER_CUES: Final = _POSTFIX_CUES | parse_tokens("no n none nil denies false")
 _PRESENCE_WORDS: Final = parse_tokens("noted observed present reported seen")
 _NEGATIVE_SIGNS: Final = parse_tokens("- (-) [-] []") | {b"- ", b"[ ]"}
 POSITIVE_SIGNS: Final = parse_tokens("+ (+) [+] [x]")
+_POSITIVE_WORDS: Final = POSITIVE_SIGNS | parse_tokens("pos positive positives")
 SIGNS: Final = _NEGATIVE_SIGNS | POSITIVE_SIGNS
 # The last is the first token of "w/o".
 CUES: Final = PREFIX_CUES | ANSWER_CUES | _NEGATIVE_SIGNS | {b"w"}
@@ -142,6 +143,9 @@ class NegationScopes:
         """Call it for the tokens in `CUES`, in rising order."""
         tokens = self._tokens
         cue = tokens[index]
+        # The list after `positives and negatives:` has both.
+        if cue == b"negatives" and not _POSITIVE_WORDS.isdisjoint(tokens[max(index - 3, 0) : index]):
+            return
         if cue in _NEGATIVE_SIGNS:
             self._apply_sign(index)
         elif cue == b"w" and tokens[index + 1] == b"o":

@@ -38,9 +38,11 @@ _LONG_DASH_PATTERN: Final = re.compile(r"(?<=[^\W\d])[\u2013-\u2015](?=[^\W\d])"
 # Written for the empty set, which means "no". As a letter, the vocabulary would remove it as an unknown word.
 _SLASHED_O_PATTERN: Final = re.compile(r"(?<!\w)(?:[\u00d8\u00f8](?![\w.])|\u00f8(?=[A-Z])|\u2300)")
 # The words between a negation and the colon before its list: `denies any of the following:`.
+# A final noun may be the next field's label: `Covid: negative Symptoms: chest pain`.
 _HEADING_PATTERN: Final = re.compile(
     r"\b(no|den(?:ies|ied)|neg|negative)(?: (?:any|for|of|the|following|history|hx|signs|symptoms)){1,5}"
-    r"(?<!history)(?<!hx)(?<!signs)(?<!no symptoms) ?:(?= ?(?!(?:yes|no|none|nil|true|false)\b)[a-z]{2})",
+    r"(?<!history)(?<!hx)(?<!signs)(?:(?<!symptoms)|(?<=following symptoms))"
+    r" ?:(?= ?(?!(?:yes|no|none|nil|true|false)\b)[a-z]{2})",
     re.I,
 )
 _BACKTICK_PATTERN: Final = re.compile(r"(?<=[a-z])`(?=(?:[dmst]|ll|re|ve)\b)", re.I)

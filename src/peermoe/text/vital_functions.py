@@ -24,11 +24,12 @@ _FUNCTIONS: Final = parse_tokens(
 _SITES: Final = parse_tokens("bleeding blood lips throat tongue trachea windpipe")
 # The presence of one of these can be.
 _STATES: Final = parse_tokens(
-    """apneas arrested ashen asphyxiated asphyxiating blacked bluish breathless choke choked chokes collapse
-    collapsed collapsing cyanosed drowned drowsy dusky dying exsanguinating flaccid flatline flatlined floppy
-    foaming frothing gasp gasped gasps grunting gurgling gushing haemorrhaging hanged lifeless loc motionless
-    mottled nonresponsive resuscitated resuscitation semiconscious shocked smothered somnolent spurting stupor
-    stuporous suffocated suffocating thready unconsciousness unresponsiveness"""
+    """apneas arrested ashen asphyxiated asphyxiating bagging blacked bluish breathless bvm choke choked
+    chokes collapse collapsed collapsing compressions cyanosed drowned drowsy dusky dying exsanguinating
+    flaccid flatline flatlined floppy foaming frothing gasp gasped gasps grunting gurgling gushing
+    haemorrhaging hanged lifeless loc motionless mottled nonresponsive resuscitated resuscitation
+    semiconscious shocked smothered somnolent spurting stupor stuporous suffocated suffocating thready
+    unconsciousness unresponsiveness"""
 )
 # So can these, which are everyday words too: `blue bead`, `closing the door`.
 _EVERYDAY_STATES: Final = parse_tokens("blue closing dead gray grey hanging limp purple")
@@ -42,6 +43,18 @@ _ABILITY_PAIRS: Final = frozenset(
 )
 _STATE_PAIRS: Final = frozenset(
     b"air hunger,for air,passed out,passing out,knocked out,out cold,eyes rolled,eyes rolling".split(b",")
+) | {b"in pea"}
+# Here the subject's word is part of another noun.
+_COMPOUNDS: Final = frozenset(
+    b"allergy alert,medic alert,medical alert,fall alert,alert band,alert bracelet,bp cuff".split(b",")
+)
+_HISTORY_WORDS: Final = parse_tokens("history hx pmh")
+# `responds to pain` is a level of consciousness, and `no response to tylenol` is none.
+_REACTION_PATTERN: Final = re.compile(rb"respon[ds]|react|a?rous")
+_STIMULI: Final = parse_tokens("pain painful")
+_HOME_REMEDIES: Final = parse_tokens(
+    """acetaminophen advil aleve analgesia analgesics antacids antibiotics ibuprofen motrin naproxen nsaids
+    otc paracetamol tylenol"""
 )
 _BLOOD_COMPOUNDS: Final = parse_tokens(
     "count draw glucose pressure results sugar sugars test tests thinner thinners work"
@@ -63,6 +76,13 @@ _PROBLEMS: Final = parse_tokens(
     hx illness improving increased infection involvement irregular issue issues labored laboured lose losing
     loss lost murmur noisy obstruction pain painful palpitations problem problems racing rapid resolving short
     shortness surgery swelling symptoms threatening trouble work worse"""
+)
+# These record that a vital function was measured or monitored, and its state may follow: `pulse noted weak`.
+_PROCEDURE_WORDS: Final = parse_tokens(
+    """applied attached auscultated baseline charted collected completed cuff cultures documented
+    done drawn entered examined follows initial logged measured monitor monitored monitoring noted obtained
+    ordered ox oximeter oximetry pending probe reassessed rechecked recorded repeat repeated requested
+    reviewed routine sample samples sent triage updated verified"""
 )
 _HARMLESS_WORDS: Final = BODY_PARTS | parse_tokens(
     """acute adequate all appropriate appropriately assessed bad bilateral bilaterally bit bitten bounding
@@ -120,6 +140,8 @@ def _list_attributes(tokens: Sequence[bytes], index: int, step: int) -> list[int
     """Return the indices up to the first word on one side that says something about the subject."""
     indices = list(_walk_clause(tokens, index, step))[:_MAX_DISTANCE]
     for count, position in enumerate(indices, 1):
+        if tokens[position] in _PROCEDURE_WORDS:
+            continue
         # `stuck in throat` describes the subject, and `bleeding for an hour` does not.
         if tokens[position] in _BOUNDARY_WORDS or (step > 0 and tokens[position] in (b"for", b"in")):
             break
@@ -171,6 +193,16 @@ def _has_other_meaning(token: bytes, following: bytes) -> bool:
     return token == b"blood" and following in _BLOOD_COMPOUNDS
 
 
+def _has_harmless_context(tokens: Sequence[bytes], index: int) -> bool:
+    """Whether the subject at `index` is in a compound noun, a past diagnosis or a response to a drug."""
+    token, following = tokens[index : index + 2]
+    if not _COMPOUNDS.isdisjoint(b" ".join(tokens[start : start + 2]) for start in (index - 1, index)):
+        return True
+    if token == b"heart" and following in _PROBLEMS:
+        return tokens[index - 1 - (tokens[index - 1] in (b"of", b":"))] in _HISTORY_WORDS
+    return bool(_REACTION_PATTERN.match(token)) and following == b"to" and tokens[index + 2] in _HOME_REMEDIES
+
+
 def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: int) -> list[int]:
     """Return the indices of the statement about the subject at `index`, or none if it is harmless."""
     token, is_negated = tokens[index], polarities[index] == NEGATED
@@ -179,6 +211,8 @@ def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: 
         return [] if is_negated else [index - 1, index]
     is_ability = token in _ABILITIES or pair in _ABILITY_PAIRS
     if (token in _PAIR_ENDINGS and not is_ability) or _has_other_meaning(token, tokens[index + 1]):
+        return []
+    if _has_harmless_context(tokens, index):
         return []
     if tokens[index + 1][:1].isdigit() or (is_negated and not (is_ability or token in _FUNCTIONS)):
         return []
@@ -198,6 +232,8 @@ def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: 
         parts += [
             side for side in sides if side and _is_doubtful_attribute(tokens[side[-1]], polarities[side[-1]])
         ]
+        if _REACTION_PATTERN.match(token):
+            parts += [side for side in sides if side and tokens[side[-1]] in _STIMULI]
         is_harmless = (token in _FUNCTIONS or token in _SITES) and not (is_negated or parts)
     return [] if is_harmless else sorted({index}.union(*parts))
 

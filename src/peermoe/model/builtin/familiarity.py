@@ -136,11 +136,8 @@ class FamiliarityTest:
         self.trained_terms = TrainedTerms(
             shared, options, estimate, self._zero_frequency, self._min_frequency
         )
-        # Without the filter, only the collision bound shows that a term is trained.
-        self._has_filter = has_filter = not self.trained_terms.filter.is_empty
-        self._min_statement_frequency = (
-            min_frequency if has_filter else max(self._min_word_frequency, min_frequency)
-        )
+        self._has_filter = not self.trained_terms.filter.is_empty
+        self._min_statement_frequency = min_frequency
         self._min_flag_frequency = max(self._min_frequency, self._zero_frequency)
         # Terms of one note are not sent without `reveal_single_note_terms`, so those of two count too.
         new_term_count = float(frequencies[frequencies <= 2 * single_frequency].sum())
@@ -179,7 +176,9 @@ class FamiliarityTest:
                     findings += [(row, word) for word in words]
         findings += self.find_rare_emergencies(features) + self._find_denied_words(features, word_estimates)
         if self._is_acuity:
-            statements = self.trained_terms.find_untrained_statements(features, self._min_statement_frequency)
+            statements = self.trained_terms.find_untrained_statements(
+                features, self._min_statement_frequency, self._min_word_frequency
+            )
             findings += _select_prose_words(statements, notes)
         # In a small network, too many notes have an untrained term to abstain on each.
         unsafe_rows = {row for row, _ in findings}.union(rows if self._are_new_words_rare else ())

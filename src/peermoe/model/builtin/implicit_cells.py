@@ -38,7 +38,9 @@ def find_untrained_rows(
         if not familiarity.has_frequencies:
             return _is_extreme_value(cell)
         if options.revision == 1:
-            return familiarity.is_rare_measurement(_list_binned_terms(cell, text, options), is_marked=False)
+            # No filter marks a bin's term, so a collision can pass for training.
+            terms = _list_binned_terms(cell, text, options)
+            return _is_extreme_value(cell) or familiarity.is_rare_measurement(terms, is_marked=False)
         return familiarity.is_rare_measurement(list_implicit_terms(cell))
 
     for row, note in enumerate(notes):

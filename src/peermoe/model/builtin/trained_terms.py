@@ -1,6 +1,7 @@
 """Tells the terms that the network has trained from those that only collide with them."""
 
 import functools
+import math
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
@@ -31,6 +32,7 @@ from peermoe.text.vocabulary import FUNCTION_WORDS, WORD_PATTERN, is_possible_fi
 _RECENT_PART_COUNT: Final = 3
 # Training notes seldom have a word more often. More of it would outweigh the topic's words.
 _MAX_GATE_OCCURRENCE_COUNT: Final = 2
+_MAX_PHRASE_DEVIATION: Final = 0.05
 _SENTENCE_PATTERN: Final = re.compile(r"(?:[^.;|?!]|\.(?=\d))+[.;|?!]*")
 
 
@@ -122,10 +124,20 @@ class TrainedTerms:
                 rows[row].append(word)
         return rows
 
+    def _is_fixed_phrase(self, words: Hashes, bigrams: Hashes) -> bool:
+        """Whether the rarest word is as frequent as the rarest bigram, which a collision seldom is."""
+        if not len(bigrams):
+            return False
+        frequencies = (float(self._estimate_frequencies(terms).min()) for terms in (words, bigrams))
+        return math.isclose(*frequencies, rel_tol=_MAX_PHRASE_DEVIATION)
+
     def find_untrained_statements(
-        self, features: ParsedFeatures, min_frequency: float
+        self, features: ParsedFeatures, min_frequency: float, collision_frequency: float
     ) -> Iterator[tuple[int, str]]:
-        """Yield the row and the spelling of each untrained statement about a vital function."""
+        """Yield the row and the spelling of each untrained statement about a vital function.
+
+        Without the filter, only a fixed phrase or a term above `collision_frequency` counts as trained.
+        """
         start = 0
         for row, text in enumerate(features.texts):
             for indices in find_doubtful_statements(text.tokens, text.polarities):
@@ -134,10 +146,13 @@ class TrainedTerms:
                 is_subject = np.isin(stems, _hash_subject_stems(self._options))
                 bigrams = combine_hashes(stems[:-1], stems[1:])[: len(stems) * self._options.bigrams]
                 is_marked = (is_subject[:-1] | is_subject[1:])[: len(bigrams)]
+                bound = min_frequency
+                if self.filter.is_empty and not self._is_fixed_phrase(words, bigrams):
+                    bound = max(collision_frequency, min_frequency)
                 if is_denied_function(text.tokens, text.polarities, indices) or not (
-                    self.confirm_terms(words, min_frequency).all()
+                    self.confirm_terms(words, bound).all()
                     and self.confirm_decisive_terms(np.append(words[is_subject], bigrams[is_marked]))
-                    and (self._estimate_frequencies(bigrams) > min_frequency).all()
+                    and (self._estimate_frequencies(bigrams) > bound).all()
                 ):
                     yield row, b" ".join(text.tokens[index] for index in indices).decode(errors="replace")
             start += len(text.tokens)
