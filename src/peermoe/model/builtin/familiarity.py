@@ -137,7 +137,10 @@ class FamiliarityTest:
             shared, options, estimate, self._zero_frequency, self._min_frequency
         )
         self._has_filter = not self.trained_terms.filter.is_empty
-        self._min_statement_frequency = min_frequency
+        # In constant tables, every statement would pass for a fixed phrase.
+        self._min_statement_frequency = (
+            min_frequency if self.has_frequencies else max(self._min_word_frequency, min_frequency)
+        )
         self._min_flag_frequency = max(self._min_frequency, self._zero_frequency)
         # Terms of one note are not sent without `reveal_single_note_terms`, so those of two count too.
         new_term_count = float(frequencies[frequencies <= 2 * single_frequency].sum())
