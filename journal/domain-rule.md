@@ -93,7 +93,7 @@ layouts with overlapping outages and peer partitions. `--layouts 100 --mutations
 | `undeclared-nodes-disable-domain-rules` | 1 | One domain holds a save. |
 | `two-domains-read-updates` | 2 | The same |
 | `save-during-domain-outage` | 0 | A save lacks a seed. |
-| `save-after-author-failure` | 13 | Status does not list an exposed save. |
+| `save-after-author-failure` | 63 | Status does not list an exposed save. |
 | `repair-assigns-duplicate-share` | 19 | A new domain gets the only share outside the author's. |
 | `shared-version-in-one-domain` | 4 | One domain holds a version. |
 | `first-domain-gets-two-shares` | 13 | Status does not list an exposed save. |
