@@ -54,6 +54,8 @@ def test_links_history_and_sign_out_hold_across_takeovers(network, page):
     content = export.read_bytes()
     network.wait_for_json(COORDINATOR, "/v1/overview", lambda overview: overview["other_coordinators"])
     open_dashboard(network, page, COORDINATOR)
+    # A new epoch is an event only after the first round.
+    network.wait_for_round(1)
     network.run_command(COORDINATOR, "pause")
     export.write_text("other,columns\n1,2\n")
     expect(notices).to_contain_text("bad_export: 1")
