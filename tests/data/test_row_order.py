@@ -212,3 +212,10 @@ def test_workbook_keeps_identifiers_of_16_digits(tmp_path):
 def test_declared_identifiers_that_look_rounded_are_reported(tmp_path):
     _, snapshot = read_visits(tmp_path, "ticket", {"a.csv": "1767225600123000000,cough,4"}, "ticket")
     assert "look rounded" in snapshot.errors[0]
+
+
+@pytest.mark.parametrize("placeholder", ["0000-00-00 00:00:00", "NaT"])
+def test_row_that_was_never_updated_precedes_its_correction(tmp_path, placeholder):
+    rows = f"7,2026-01-05,{placeholder},cough,5;7,2026-01-05,2026-01-20 08:00:00,cough,1"
+    visits, snapshot = read_visits(tmp_path, "visit_id,visit_date,updated_at", {"a.csv": rows})
+    assert (visits, list(snapshot.errors)) == ([("cough", "1")], [])

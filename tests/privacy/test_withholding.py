@@ -15,7 +15,7 @@ PUBLIC_FIELDS = {
     "Hello": (
         "joined_sequence address uplink_mbps downlink_mbps model has_initial_weights held "
         "versions unmasking_key redial_s legacy_versions domain evidence capacity_bytes role "
-        "witness share_key models_digest"
+        "witness witness_key share_key models_digest"
     ),
     "Held": "pin norm access_key size known_seeds sketch",
     "Lost": "pins",

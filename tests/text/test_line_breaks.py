@@ -51,6 +51,7 @@ def test_finding_on_a_later_line_stays_affirmed(text):
     [
         *("- trauma denied\n- ", "1. trauma denied\n2. ", "- pt denies\n- ", "Smoking denied\n- "),
         *("<ul><li>trauma denied</li><li>", "Smoking:\nDenies\n- ", "- reflexes absent\n- "),
+        *("Allergies\nDenied\n- ", "<h4>Allergies</h4><p>Denies</p><ul><li>"),
         *("Smoking: pt denies\n", "Allergies: denies any\n", "Asked about alcohol, denies\n"),
         *("Smoker: is not\n", "Walked in with his wife at noon, and trauma denied\n"),
         *("Covid: negative Symptoms: ", "Covid negative Symptoms: ", "Alcohol: denies\tSymptoms: "),

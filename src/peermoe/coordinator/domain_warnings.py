@@ -25,8 +25,8 @@ def _list_stall_warnings(state: LedgerState, holders: Collection[str]) -> list[s
         ]
     if state.genesis.is_masked and _count_domains(counts) == 2 and (names := index.list_keyless_members()):
         return [
-            "Saves can wait, because a third domain has announced no key for its key shares; start one of "
-            f"its inbound nodes on this release, or revoke its absent nodes, such as {', '.join(names[:5])}."
+            "Saves can wait, because a third domain has announced no key for its key shares; start its "
+            f"absent nodes on this release, or revoke them, such as {', '.join(names[:5])}."
         ]
     return [
         f"{name} cannot save, because all other nodes that can hold copies are in one domain."

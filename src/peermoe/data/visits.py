@@ -57,7 +57,8 @@ def hash_identifier(cell: str) -> int:
 
 def _parse_revision(cell: str) -> list[float]:
     """Return a value for each of `FIELD_ORDERS`: NaN for an empty cell, infinity for an unreadable one."""
-    if is_missing(cell := cell.strip()):
+    # MySQL and pandas write these for a row that was never updated.
+    if is_missing(cell := cell.strip()) or cell.startswith("0000-00-00") or cell == "NaT":
         return [math.nan] * len(FIELD_ORDERS)
     if number := _REVISION_NUMBER_PATTERN.fullmatch(cell):
         return [float(number[1])] * len(FIELD_ORDERS)

@@ -74,7 +74,7 @@ def _is_bare_heading(heading: re.Match[str], previous: str, item: str) -> bool:
         _MARKER_PATTERN.match(item)
         and _get_marker_style(line) != _get_marker_style(item)
         and _DENIAL_PREFIX_PATTERN.fullmatch(_remove_marker(line[: heading.start()]))
-        and not (_ANSWER_PATTERN.fullmatch(line) and previous.endswith((":", "?")))
+        and not (_ANSWER_PATTERN.fullmatch(line) and previous and not previous.endswith("."))
     )
 
 
@@ -94,10 +94,11 @@ def _join_denied_lists(lines: Sequence[str]) -> list[str]:
             and (stop == start or _MARKER_PATTERN.match(lines[stop]) or not lines[stop - 1].endswith("."))
         ):
             stop += 1
+        previous = next(filter(None, result[:-3:-1]), "")
         if (
             heading
             and stop > start
-            and (heading["colon"] or _is_bare_heading(heading, result[-1] if result else "", lines[start]))
+            and (heading["colon"] or _is_bare_heading(heading, previous, lines[start]))
         ):
             items = (_remove_marker(item).rstrip(".,; ") for item in lines[start:stop])
             result += [f"{line.rstrip(' *_:')}: {', '.join(items)}", ""]

@@ -59,7 +59,10 @@ def test_links_history_and_sign_out_hold_across_takeovers(network, page):
     network.run_command(COORDINATOR, "pause")
     export.write_text("other,columns\n1,2\n")
     expect(notices).to_contain_text("bad_export: 1")
+    # The clinic must read the repaired export, or the next error is no new one.
+    log_length = len(network.read_log(network.clinic_names[0]))
     export.write_bytes(content)
+    wait_until(lambda: "the exports have" in network.read_log(network.clinic_names[0])[log_length:])
     expect(page.locator("#flagged")).to_have_text("None.")
     pause_event = page.locator("#events li", has_text="Training paused")
     pause_text = pause_event.text_content()
