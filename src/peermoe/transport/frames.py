@@ -5,7 +5,7 @@ from typing import Annotated, Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 6
+PROTOCOL_VERSION: Final = 7
 
 # Body length, kind, priority, and the id of a call or flow.
 HEADER: Final = struct.Struct("<IBBI")
