@@ -158,3 +158,11 @@ probe takes three quarters of a core. No run separates the two.
 
 **What stands in the way.** The coordinator's thread was busy for 87% of both rounds, with a flat profile; [its remaining ideas](coordinator-per-contribution.md) need several processes or native code. The transformer's seal comes
 1.8 s after the median save, because 99% of every link class must be included. A prediction with this encoder takes 28 of its 40 ms in the median, so "served" needs idle cores or a smaller encoder.
+
+## The question for 0.6.0
+
+Do reports and records by group, and a cheaper coordinator, shorten the round of 1,000 real clinics? Simulated clinics show the coordinator's CPU time, but neither the last authors nor the predictions.
+Earlier clusters differed too much for a comparison, so 49f2097e and the new commit run alternately on the same 126 machines: three times each with `neural`, with ten counted rounds, and then with `transformer`
+as far as the budget allows. `storage-peers` and `failure-at-peak` take 26 machines. A rehearsal on three machines checks the scripts first.
+
+The round's design has not changed since c87b48f7, so its tables above are the ones before this work.
