@@ -1,8 +1,9 @@
 # One image for every role. docs/integration.md has the commands.
-FROM python:3.11-slim AS build
+FROM python:3.11 AS build
 # With "[neural]", the image also runs the neural model.
 ARG EXTRAS=""
-COPY pyproject.toml README.md LICENSE /source/
+COPY pyproject.toml hatch_build.py README.md LICENSE /source/
+COPY scripts/build_kernels.py /source/scripts/
 COPY src /source/src
 RUN python -m venv /opt/peermoe && /opt/peermoe/bin/pip install --no-cache-dir "/source${EXTRAS}"
 

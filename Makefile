@@ -4,6 +4,9 @@ VENV ?= .venv
 # A simulated schedule depends on the order of sets, and is reproducible only with a fixed hash seed.
 test test-all: export PYTHONHASHSEED ?= 0
 
+# An installation compiles them.
+KERNEL_SOURCES = $(wildcard src/peermoe/model/transformer/*.c)
+
 .PHONY: demo test test-all test-long-faults test-lower-bounds lint
 
 demo: $(VENV)/.installed
@@ -42,13 +45,13 @@ $(VENV)/bin/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(None if sys.version_info >= (3, 11) else "peermoe needs Python 3.11 or newer; name one with PYTHON=python3.11")'
 	$(PYTHON) -m venv $(VENV)
 
-$(VENV)/.installed: pyproject.toml | $(VENV)/bin/pip
+$(VENV)/.installed: pyproject.toml $(KERNEL_SOURCES) | $(VENV)/bin/pip
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable .
 	touch $@
 
 # The tests import few of these packages' modules, and compile those on first use. torch comes first, so that no
 # extra selects another version.
-$(VENV)/.installed-dev: pyproject.toml | $(VENV)/bin/pip
+$(VENV)/.installed-dev: pyproject.toml $(KERNEL_SOURCES) | $(VENV)/bin/pip
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check torch==2.13.0
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --no-compile \
 		--editable '.[dev,benchmarks,examples,neural,privacy,transformer]'

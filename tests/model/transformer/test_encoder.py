@@ -15,7 +15,8 @@ from tests.support.tiny_encoder import write_tiny_encoder
 
 torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")
 
-from peermoe.model.transformer.encoder import Encoder, LayerWeights  # noqa: E402
+from peermoe.model.transformer.encoder import Encoder  # noqa: E402
+from peermoe.model.transformer.layer_weights import LayerWeights  # noqa: E402
 from peermoe.model.transformer.linear import compute_linear  # noqa: E402
 
 
@@ -138,7 +139,7 @@ def test_coordinator_imports_no_pytorch():
 def test_factored_linear_has_the_gradients_of_the_dense_layer():
     shapes = (3, 5, 8), (6, 8), (6,), (1, 6, 2), (1, 2, 8)
     inputs, matrix, bias, left, right = (torch.randn(shape) for shape in shapes)
-    trained = [tensor.requires_grad_() for tensor in (inputs, matrix, bias, left)]
+    trained = [tensor.requires_grad_() for tensor in (inputs, bias, left)]
     outputs = (
         compute_linear(inputs, matrix, bias, left, right),
         inputs @ (matrix + left @ right).mT + bias,

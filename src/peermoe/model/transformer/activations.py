@@ -4,7 +4,8 @@ import threading
 from collections.abc import Sequence
 from typing import Final
 
-from peermoe.model.transformer.encoder import Encoder, Windows
+from peermoe.model.transformer.encoder import Encoder
+from peermoe.model.transformer.layer_weights import Windows
 
 # About 3,200 notes of 25 tokens with MiniLM. A clinic with more encodes the others again when it needs them.
 _MAX_CACHE_BYTES: Final = 64 << 20

@@ -1,24 +1,26 @@
 """Runs a Hugging Face encoder in two halves: the frozen lower layers, and the upper ones with other weights.
 
-Both halves call the whole model, with the other half's layers bypassed. Masks, position biases and a final
-normalisation are therefore the model's own, whatever its architecture.
+BERT's layers run in compiled kernels. For any other architecture, both halves call the whole model with the
+other half's layers bypassed, so that masks, position biases and a final normalisation are the model's own.
 """
 
 import copy
 import os
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain
-from typing import Any, Final, NamedTuple
+from typing import Any, Final
 
 import torch
 import transformers
 from torch import Tensor, nn
 
 from peermoe.errors import InputError
-from peermoe.model.protocol import Shapes
+from peermoe.model.protocol import Shapes, Vector
+from peermoe.model.transformer import bert
 from peermoe.model.transformer.files import EncoderFiles
+from peermoe.model.transformer.layer_weights import FactorPairs, LayerWeights, LossGradient, Windows
 from peermoe.model.transformer.linear import compute_linear, pack_matrix
 from peermoe.model.transformer.options import LAYER_PREFIX
 
@@ -34,24 +36,9 @@ _MAX_WINDOW_COUNT: Final = 8
 _MAX_TEXT_LENGTH: Final = 16 * _WINDOW_LENGTH * _MAX_WINDOW_COUNT
 # With padding. Larger batches are no faster, and the allocator would map each of their arrays anew.
 _MAX_BATCH_TOKEN_COUNT: Final = 320
+# Of the features of `_PROBE_TEXTS`. The kernels' rounding gives MiniLM 0.0005.
+_MAX_RELATIVE_ERROR: Final = 0.01
 _PROBE_TEXTS: Final = ("fever", "fell from a ladder, and has pain in the left wrist")
-
-# For each window of a note: its token ids, or the lower layers' output of shape (tokens, width).
-Windows = list[Tensor]
-# The `left` and `right` of the product that is added to a matrix, as `compute_linear` takes them.
-FactorPairs = Mapping[str, tuple[Tensor, Tensor]]
-
-
-class LayerWeights(NamedTuple):
-    """The upper layers' weights, by the names of an expert's tensors."""
-
-    parameters: Mapping[str, Tensor]
-    factors: FactorPairs
-    uses_bfloat16: bool
-
-    def select_factors(self, indices: Tensor) -> "LayerWeights":
-        factors = {name: (left[indices], right[indices]) for name, (left, right) in self.factors.items()}
-        return self._replace(factors=factors)
 
 
 def has_bfloat16_instructions() -> bool:
@@ -134,7 +121,7 @@ class Encoder:
             count = select_layer_count(4 * sum(tensor.numel() for tensor in layers[-1].parameters()))
             # The cached states enter through a bypassed layer, so the first one is always frozen.
             self._upper_layers = range(1, len(layers))[-count:]
-            self.parameters = {
+            self.parameters: dict[str, Any] = {
                 f"{LAYER_PREFIX}{index}.{name}": tensor.data
                 for index in self._upper_layers
                 for name, tensor in layers[index].named_parameters()
@@ -145,9 +132,13 @@ class Encoder:
                 for name, module in layers[index].named_modules()
                 if isinstance(module, nn.Linear)
             ]
-            for module in nn.ModuleList(layers[: self._upper_layers.start]).modules():
-                if isinstance(module, nn.Linear):
-                    pack_matrix(module.weight)
+            self._bert = bert.BertLayers(self._model) if bert.has_kernels(self._model.config) else None
+            if self._bert:
+                self.parameters = {name: self._bert.parameters[name] for name in self.parameters}
+            else:
+                for module in nn.ModuleList(layers[: self._upper_layers.start]).modules():
+                    if isinstance(module, nn.Linear):
+                        pack_matrix(module.weight)
             self.width = self._check_halves(layers[-1])
         except InputError:
             raise
@@ -156,6 +147,11 @@ class Encoder:
             raise InputError(
                 f"cannot use {files.directory} as a BERT-like encoder: {type(error).__name__}: {cause}"
             ) from error
+
+    @property
+    def has_kernels(self) -> bool:
+        """The kernels use no bfloat16, and no factors that differ between notes."""
+        return self._bert is not None
 
     @property
     def shapes(self) -> Shapes:
@@ -201,7 +197,8 @@ class Encoder:
         self._returns_tuple = isinstance(outputs[0], tuple)
         weights = LayerWeights(self.parameters, {}, False)
         features = self.compute_features(self.compute_states(notes, False), weights)
-        if not (self.matrix_names and torch.allclose(features, torch.stack(expected), 1e-3, 1e-3)):
+        errors = (features - torch.stack(expected)).norm(dim=1) / features.norm(dim=1)
+        if not (self.matrix_names and errors.max() <= _MAX_RELATIVE_ERROR):
             raise ValueError("its upper layers cannot be run apart from the lower ones")
         return features.shape[1]
 
@@ -222,6 +219,8 @@ class Encoder:
 
     @torch.no_grad()
     def compute_states(self, notes: Sequence[Windows], uses_bfloat16: bool) -> list[Windows]:
+        if self._bert:
+            return self._bert.compute_states(notes, range(self._upper_layers.start))
         windows = list(chain.from_iterable(notes))
         layers, weights = range(self._upper_layers.start), LayerWeights({}, {}, uses_bfloat16)
         states: dict[int, Tensor] = {}
@@ -238,11 +237,13 @@ class Encoder:
 
         With `factor_indices`, each note selects its own entry along the factors' first axis.
         """
+        has_states = notes[0][0].is_floating_point()
+        layers = self._upper_layers if has_states else range(self._upper_layers.stop)
+        if self._bert:
+            return torch.from_numpy(self._bert.compute_features(notes, layers, weights))
         windows = list(chain.from_iterable(notes))
         rows = torch.tensor([row for row, note in enumerate(notes) for _ in note])
         sums = torch.zeros(len(notes), 1)
-        has_states = windows[0].is_floating_point()
-        layers = self._upper_layers if has_states else range(self._upper_layers.stop)
         for indices, inputs, mask in _iterate_batches(windows, 0 if has_states else self._pad_token_id):
             token_ids, states, batch_weights = inputs, None, weights
             if has_states:
@@ -254,6 +255,33 @@ class Encoder:
             window_sums = (output.float() * mask[:, :, None]).sum(1)
             sums = sums.expand(-1, output.shape[2]).index_add(0, rows[indices], window_sums)
         return sums / torch.tensor([[sum(map(len, note))] for note in notes])
+
+    def compute_gradients(
+        self,
+        notes: Sequence[Windows],
+        weights: LayerWeights,
+        names: Collection[str],
+        differentiate_loss: LossGradient,
+    ) -> dict[str, Vector]:
+        """Return the gradients of at least `names`. A matrix's is that of its left factor.
+
+        `notes` are the lower layers' output.
+        """
+        if self._bert:
+            return self._bert.compute_gradients(notes, self._upper_layers, weights, differentiate_loss)
+        parameters, factors, leaves = dict(weights.parameters), dict(weights.factors), {}
+        for name in names:
+            if name in factors:
+                leaves[name] = factors[name][0][0].detach().requires_grad_()
+                factors[name] = leaves[name][None], factors[name][1]
+            else:
+                leaves[name] = parameters[name] = parameters[name].detach().requires_grad_()
+        features = self.compute_features(notes, LayerWeights(parameters, factors, weights.uses_bfloat16))
+        gradients = differentiate_loss(slice(None), features.detach().numpy())
+        values = torch.autograd.grad(
+            features, list(leaves.values()), torch.from_numpy(gradients), materialize_grads=True
+        )
+        return {name: tensor.numpy() for name, tensor in zip(leaves, values, strict=True)}
 
     def _get_runner(self) -> _Runner:
         if not hasattr(self._runners, "runner"):

@@ -42,7 +42,7 @@ def compute_linear(
     right: Any = None,
     allows_float16: bool = False,
 ) -> Tensor:
-    """Return `inputs @ (matrix + left @ right).T + bias`. `right` gets no gradient.
+    """Return `inputs @ (matrix + left @ right).T + bias`. `matrix` and `right` get no gradient.
 
     The factors' first axis has one entry or, without gradients, one for each along that of `inputs`.
     `allows_float16` rounds only `matrix`. A single note then reads half the bytes, and needs no kernel that
@@ -71,13 +71,12 @@ class _FactoredLinear(torch.autograd.Function):
         if left is not None:
             hidden = _multiply_matrix(inputs.flatten(0, -2), right[0])
             _add_product(outputs, hidden[None], left.mT)
-        # Only a matrix of full rank is trained itself.
-        context.save_for_backward(inputs if matrix.requires_grad else None, matrix, left, right, hidden)
+        context.save_for_backward(matrix, left, right, hidden)
         return outputs
 
     @staticmethod
     def backward(context: Any, *output_gradients: Tensor) -> tuple[Tensor | None, ...]:
-        inputs, matrix, left, right, hidden = context.saved_tensors
+        matrix, left, right, hidden = context.saved_tensors
         needs_inputs, _, needs_bias, needs_left, _ = context.needs_input_grad
         rows, input_gradient = output_gradients[0].flatten(0, -2), None
         if needs_inputs:
@@ -86,7 +85,7 @@ class _FactoredLinear(torch.autograd.Function):
                 _add_product(input_gradient, _multiply_matrix(rows, left[0].T)[None], right)
         return (
             input_gradient,
-            None if inputs is None else rows.T @ inputs.flatten(0, -2),
+            None,
             rows.sum(0) if needs_bias else None,
             # The transposed product is four times as fast.
             _multiply_matrix(hidden.T, rows.T).T[None] if needs_left else None,

@@ -8,10 +8,11 @@ import torch
 
 from peermoe.model.basis import Basis, get_generation
 from peermoe.model.builtin.features import Indices
+from peermoe.model.builtin.solver import compute_probabilities
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.deltas import expand_change, find_bases
 from peermoe.model.protocol import ModelSpec, Tensors, Vector
-from peermoe.model.transformer.encoder import LayerWeights, Windows
+from peermoe.model.transformer.layer_weights import LayerWeights, Windows
 from peermoe.model.transformer.options import HEAD_BIAS, HEAD_WEIGHT, read_options
 from peermoe.model.transformer.weights import Expert, WeightComposer, read_change
 
@@ -20,6 +21,8 @@ _BATCH_LENGTH: Final = 16
 _COORDINATE_RATE: Final = 25.0
 _HEAD_RATE: Final = 3.5
 _MOMENTUM: Final = 0.8
+# Of Adam. Its own momentum would give the first of four batches seven times the weight of the last.
+_SQUARE_DECAY, _EPSILON = 0.999, 1e-8
 # A routed expert's share of the learning rate, and the share of its change that each contribution removes.
 # What several clinics' gradients do not keep confirming therefore returns to zero.
 _ROUTED_RATE_SHARE: Final = 0.15
@@ -102,32 +105,62 @@ class LocalTraining:
 
         The change begins as `start`, and only its tensors are trained.
         """
-        changes = {name: torch.tensor(values, requires_grad=True) for name, values in start.items()}
+        changes = {name: np.array(values, np.float32) for name, values in start.items()}
+        squares = {name: np.zeros_like(values) for name, values in changes.items()}
         rates = dict.fromkeys(changes, 1.0) | dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), _HEAD_RATE)
         rates |= {name: _COORDINATE_RATE * (item.rank / item.shape[1]) ** 0.5 for name, item in bases.items()}
-        rate = self._learning_rate * rate_share
-        groups = [{"params": changes[name], "lr": rate * rates[name]} for name in rates]
-        # Adam's own momentum would give the first of four batches seven times the weight of the last.
-        optimiser = torch.optim.Adam(groups, betas=(0.0, 0.999), fused=True)
-        matrices = {name: torch.from_numpy(basis.build_matrix()[None]) for name, basis in bases.items()}
-        vector_names = (changes.keys() & weights.parameters.keys()) - bases.keys()
+        matrices = {
+            name: bases[name].build_matrix()
+            if name in bases
+            else np.eye(changes[name].shape[1], dtype=np.float32)
+            for name in self._composer.encoder.matrix_names
+        }
         # Notes of similar length share a batch, which saves a third of the time on padding.
         order = np.argsort([sum(map(len, note)) for note in examples.states], kind="stable")
         batches = np.array_split(order, max(1, round(len(order) / _BATCH_LENGTH)))
-        for rows in (batches[index] for index in examples.generator.permutation(len(batches))):
-            vectors = {name: weights.parameters[name] + changes[name] for name in vector_names}
-            factors = {name: (changes[name][None], matrix) for name, matrix in matrices.items()}
-            for name, (left, right) in weights.factors.items():
-                trained = factors.get(name, (left[:, :, :0], right[:, :0]))
-                factors[name] = torch.cat([left, trained[0]], 2), torch.cat([right, trained[1]], 1)
-            features = self._composer.encoder.compute_features(
-                [examples.states[row] for row in rows],
-                LayerWeights({**weights.parameters, **vectors}, factors, weights.uses_bfloat16),
-            )
-            features = features - torch.tensor(examples.feature_mean)
-            logits = features @ (torch.tensor(examples.head) + changes[HEAD_WEIGHT]).T + changes[HEAD_BIAS]
-            logits = logits + torch.tensor(examples.offsets[:, rows].T)
-            optimiser.zero_grad()
-            torch.nn.functional.cross_entropy(logits, torch.tensor(examples.labels[rows])).backward()  # type: ignore[no-untyped-call]
-            optimiser.step()
-        return {name: tensor.detach().numpy() for name, tensor in changes.items()}
+        for step, index in enumerate(examples.generator.permutation(len(batches)), 1):
+            gradients = self._compute_gradients(weights, matrices, changes, examples, batches[index])
+            share = (1 - _SQUARE_DECAY) / (1 - _SQUARE_DECAY**step)
+            for name, values in changes.items():
+                squares[name] += share * (np.square(gradients[name]) - squares[name])
+                rate = self._learning_rate * rate_share * rates[name]
+                values -= rate * gradients[name] / (np.sqrt(squares[name]) + _EPSILON)
+        return changes
+
+    def _compute_gradients(
+        self, weights: LayerWeights, matrices: Tensors, changes: Tensors, examples: Examples, rows: Indices
+    ) -> Tensors:
+        """Return those of `changes`, for the mean cross-entropy. `matrices` are the coordinates' bases."""
+        names = [name for name in changes if name in weights.parameters]
+        parameters, factors = dict(weights.parameters), {}
+        for name in names:
+            if name not in matrices:
+                parameters[name] = torch.from_numpy(parameters[name].numpy() + changes[name])
+                continue
+            left, right = changes[name][None], matrices[name][None]
+            if fixed := weights.factors.get(name):
+                left, right = np.dstack([left, fixed[0].numpy()]), np.hstack([right, fixed[1].numpy()])
+            factors[name] = torch.from_numpy(left), torch.from_numpy(right)
+        head = examples.head + changes[HEAD_WEIGHT]
+        head_gradients = {name: np.zeros_like(changes[name]) for name in (HEAD_WEIGHT, HEAD_BIAS)}
+
+        def differentiate_loss(part: slice, features: Vector) -> Vector:
+            centred = features - examples.feature_mean
+            logits = head @ centred.T + changes[HEAD_BIAS][:, None] + examples.offsets[:, rows[part]]
+            residuals = compute_probabilities(logits)
+            residuals[examples.labels[rows[part]], np.arange(len(features))] -= 1
+            residuals /= len(rows)
+            head_gradients[HEAD_WEIGHT] += residuals @ centred
+            head_gradients[HEAD_BIAS] += residuals.sum(axis=1)
+            return np.asarray(residuals.T @ head, np.float32)
+
+        gradients = self._composer.encoder.compute_gradients(
+            [examples.states[row] for row in rows],
+            LayerWeights(parameters, factors, weights.uses_bfloat16),
+            names,
+            differentiate_loss,
+        )
+        # The routed expert's own factors follow the trained columns.
+        return head_gradients | {
+            name: np.ascontiguousarray(gradients[name][..., : changes[name].shape[-1]]) for name in names
+        }

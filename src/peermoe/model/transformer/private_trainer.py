@@ -25,7 +25,8 @@ from peermoe.model.protocol import (
 from peermoe.model.sampling import NoteSample
 from peermoe.model.transformer import private_gradient
 from peermoe.model.transformer.cohort import list_common_experts
-from peermoe.model.transformer.encoder import Encoder, LayerWeights
+from peermoe.model.transformer.encoder import Encoder
+from peermoe.model.transformer.layer_weights import LayerWeights
 from peermoe.model.transformer.options import TERM_WEIGHTS
 from peermoe.model.transformer.terms import create_design
 from peermoe.model.transformer.trainer import TrainingNotes, TransformerBatch, TransformerTrainer

@@ -146,7 +146,9 @@ class TransformerTrainer(SamplingTrainer):
         builtin_spec = msgspec.structs.replace(spec, experts_per_round=1 + options.routed_experts_per_round)
         self._builtin = BuiltinTrainer(builtin_spec, clinic, self._input_options)
         self._builtin.has_encoder = True
-        self._uses_bfloat16 = options.bfloat16 and has_bfloat16_instructions()
+        self._uses_bfloat16 = (
+            options.bfloat16 and has_bfloat16_instructions() and not composer.encoder.has_kernels
+        )
         self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
         self._features = FeatureCache(composer, self._activations, self._uses_bfloat16)
         # Whether the last personal fit used estimated features, which `precompute_round` replaces.
@@ -182,6 +184,8 @@ class TransformerTrainer(SamplingTrainer):
             yield
             self._activations.load_states(part)
         general, texts = load_expert(GENERAL_EXPERT), notes.select_texts(self._select_personal_rows(notes))
+        yield
+        self._composer.get_version(general).prepare_training()
         for part in _split_texts(self._features.list_inexact_texts(texts, general)):
             yield
             self._features.compute_features(part, general)

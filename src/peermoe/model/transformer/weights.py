@@ -16,7 +16,9 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.protocol import Vector
-from peermoe.model.transformer.encoder import Encoder, FactorPairs, LayerWeights, Windows
+from peermoe.model.transformer.encoder import Encoder
+from peermoe.model.transformer.kernels import PackedMatrix
+from peermoe.model.transformer.layer_weights import FactorPairs, LayerWeights, Windows
 from peermoe.model.transformer.linear import pack_matrix
 
 # A matrix may be a FactoredMatrix, whose initial weights are zero.
@@ -32,10 +34,12 @@ def read_change(tensor: Vector | FactoredMatrix) -> Vector | Factors:
     if tensor.decode_factors is None:
         return Factors(np.zeros((len(tensor), 0), np.float32), np.zeros((0, tensor.shape[1]), np.float32))
     factors = tensor.decode_factors()
-    return Factors(factors.left.astype(np.float32), factors.right.astype(np.float32))
+    return Factors(*(np.require(item, np.float32, "CW") for item in (factors.left, factors.right)))
 
 
-def _add_change(parameter: Tensor, change: Vector | Factors) -> Tensor:
+def _add_change(parameter: Tensor | PackedMatrix, change: Vector | Factors) -> Any:
+    if isinstance(parameter, PackedMatrix):
+        return parameter.add_change(change)
     if isinstance(change, Factors):
         return parameter.addmm(torch.from_numpy(change.left), torch.from_numpy(change.right))
     return torch.from_numpy(parameter.numpy() + change)
@@ -60,8 +64,12 @@ class _Version:
         self.float32 = {
             n: _add_change(item, read_change(general[n])) for n, item in encoder.parameters.items()
         }
-        for name in self._matrix_names:
+        for name in () if encoder.has_kernels else self._matrix_names:
             pack_matrix(self.float32[name])
+
+    def prepare_training(self) -> list[Tensor]:
+        """Pack the matrices for the kernels' backward pass."""
+        return [item.transposed for item in self.float32.values() if isinstance(item, PackedMatrix)]
 
     @cached_property
     def bfloat16(self) -> dict[str, Tensor]:
@@ -105,7 +113,7 @@ class WeightComposer:
     def compute_features(
         self, states: Sequence[Windows], routes: Indices, experts: Mapping[int, Expert], uses_bfloat16: bool
     ) -> Vector:
-        """Notes share batches whatever their routes, unless their routed expert has a dense change."""
+        """Without kernels, notes share batches whatever their routes, unless an expert has a dense change."""
         # Other threads may evict it meanwhile. A second copy would split the batch, and so round differently.
         version = self.get_version(experts[GENERAL_EXPERT])
 
@@ -119,7 +127,9 @@ class WeightComposer:
         features = np.empty((len(routes), self.encoder.width), np.float32)
         for expert in np.unique(routes).tolist():
             weights, rows = compose_route(expert), np.flatnonzero(routes == expert)
-            if all(weights.parameters[name] is tensor for name, tensor in base.parameters.items()):
+            if not self.encoder.has_kernels and all(
+                weights.parameters[name] is tensor for name, tensor in base.parameters.items()
+            ):
                 factored[expert] = weights.factors
             else:
                 features[rows] = self.encoder.compute_features(

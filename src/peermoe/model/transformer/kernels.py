@@ -1,0 +1,158 @@
+"""Binds kernels.c, whose structures have the same fields. See journal/transformer-kernels.md."""
+
+import ctypes
+import threading
+from collections.abc import Sequence
+from functools import cache, cached_property
+from pathlib import Path
+from typing import Any, Final
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from peermoe.errors import InputError
+from peermoe.model.factors import Factors
+from peermoe.model.protocol import Vector
+
+# A layer's widths, and an attention head's, must be multiples of these.
+WIDTH_STEP, HEAD_WIDTH_STEP = 32, 16
+# In floats, for each thread. A new array of this size would cost a page fault every 4 kB.
+_RETAINED_WORKSPACE_LENGTH: Final = 2 << 20
+
+_Size, _Address = ctypes.c_int64, ctypes.c_void_p
+_workspaces = threading.local()
+
+
+def _declare_fields(field_type: Any, names: str) -> list[tuple[str, Any]]:
+    return [(name, field_type) for name in names.split()]
+
+
+class Linear(ctypes.Structure):
+    _fields_ = _declare_fields(_Size, "input_width output_width rank") + _declare_fields(
+        _Address, "matrix transposed bias left right bias_gradient left_gradient"
+    )
+
+
+class Norm(ctypes.Structure):
+    _fields_ = _declare_fields(_Address, "weight bias weight_gradient bias_gradient")
+
+
+class Layer(ctypes.Structure):
+    _fields_ = (("linears", Linear * 6), ("norms", Norm * 2))
+
+
+class _Pass(ctypes.Structure):
+    _fields_ = (
+        ("layers", ctypes.POINTER(Layer)),
+        ("window_lengths", ctypes.POINTER(_Size)),
+        *_declare_fields(_Size, "layer_count window_count token_count head_count max_rank is_training"),
+        ("epsilon", ctypes.c_double),
+        ("workspace", _Address),
+    )
+
+
+class _Strided(ctypes.Structure):
+    _fields_ = (("values", _Address), *_declare_fields(_Size, "row_stride column_stride"))
+
+
+def find_instruction_set() -> str | None:
+    """Return None on a processor for which there are no kernels. ATEN_CPU_CAPABILITY limits the choice."""
+    name = torch.backends.cpu.get_cpu_capability()
+    if name == "AVX512" and torch.cpu.get_capabilities().get("avx512_vnni"):
+        return "avx512"
+    return "avx2" if name in ("AVX2", "AVX512") else None
+
+
+@cache
+def _load_library() -> ctypes.CDLL:
+    path = Path(__file__).with_name(f"kernels-{find_instruction_set()}.so")
+    if not path.exists():
+        raise InputError(
+            f"the transformer model needs {path}, which the installation compiles; install a C compiler "
+            "(gcc or clang), and then peermoe again. In a checkout, run: python scripts/build_kernels.py"
+        )
+    library = ctypes.CDLL(str(path))
+    library.pack_matrix.argtypes = [*[_Address] * 4, *[_Size] * 3, _Address]
+    library.measure_workspace.restype = _Size
+    return library
+
+
+def _describe_matrix(matrix: Vector) -> Any:
+    return ctypes.byref(_Strided(matrix.ctypes.data, *(size // matrix.itemsize for size in matrix.strides)))
+
+
+def _pack_matrix(matrix: Vector, left: Vector, right: Vector) -> Tensor:
+    (row_count, width), right = matrix.shape, np.ascontiguousarray(right)
+    packed = torch.empty(row_count * (width // 2 + 1), dtype=torch.int32)
+    workspace = torch.empty((WIDTH_STEP + 1) * width, dtype=torch.float32)
+    operands = _describe_matrix(matrix), _describe_matrix(left), right.ctypes.data
+    _load_library().pack_matrix(
+        packed.data_ptr(), *operands, row_count, width, len(right), workspace.data_ptr()
+    )
+    return packed
+
+
+class PackedMatrix:
+    """A pretrained matrix plus its changes. Its first use rounds it to 16 bits and packs it."""
+
+    def __init__(self, pretrained: Vector, changes: Sequence[Vector | Factors] = ()) -> None:
+        self.shape = pretrained.shape
+        self._pretrained, self._changes = pretrained, changes
+
+    def add_change(self, change: Vector | Factors) -> "PackedMatrix":
+        if change.shape != self.shape:
+            raise ValueError(f"the change has shape {change.shape}, expected {self.shape}")
+        return PackedMatrix(self._pretrained, (*self._changes, change))
+
+    @cached_property
+    def packed(self) -> Tensor:
+        return _pack_matrix(*self._combine_changes())
+
+    @cached_property
+    def transposed(self) -> Tensor:
+        matrix, left, right = self._combine_changes()
+        return _pack_matrix(matrix.T, right.T, left.T)
+
+    def _combine_changes(self) -> tuple[Vector, Vector, Vector]:
+        matrix, left, right = self._pretrained, self._pretrained[:, :0], self._pretrained[:0]
+        for change in self._changes:
+            if isinstance(change, Factors):
+                left = np.hstack([left, change.left], dtype=np.float32)
+                right = np.vstack([right, change.right], dtype=np.float32)
+            else:
+                matrix = np.add(matrix, change, dtype=np.float32)
+        return matrix, left, right
+
+
+class LayerPass:
+    """One pass of windows through `layers`. A thread must finish it before it creates another."""
+
+    def __init__(
+        self,
+        layers: "ctypes.Array[Layer]",
+        lengths: Sequence[int],
+        head_count: int,
+        max_rank: int,
+        epsilon: float,
+        is_training: bool,
+    ) -> None:
+        counts = len(layers), len(lengths), sum(lengths), head_count, max_rank
+        self._pass = _Pass(layers, (_Size * len(lengths))(*lengths), *counts, is_training, epsilon)
+        if (length := _load_library().measure_workspace(ctypes.byref(self._pass))) > (
+            _RETAINED_WORKSPACE_LENGTH
+        ):
+            self._workspace = torch.empty(length, dtype=torch.float32)
+        else:
+            if not hasattr(_workspaces, "array"):
+                _workspaces.array = torch.empty(_RETAINED_WORKSPACE_LENGTH, dtype=torch.float32)
+            self._workspace = _workspaces.array
+        self._pass.workspace = self._workspace.data_ptr()
+
+    def run_forward(self, states: Vector) -> None:
+        """`states` is a contiguous array of shape (tokens, width), and is replaced with the outputs."""
+        _load_library().run_forward(ctypes.byref(self._pass), _Address(states.ctypes.data))
+
+    def run_backward(self, gradients: Vector) -> None:
+        """Add to the gradients in `layers`. Overwrites `gradients`, which are those of the outputs."""
+        _load_library().run_backward(ctypes.byref(self._pass), _Address(gradients.ctypes.data))
