@@ -30,6 +30,7 @@ from typing import Any
 import aiohttp
 import msgspec
 import numpy as np
+import psutil
 import uvloop
 
 from benchmarks.control_plane_clinics import DOWNLOAD_S, Setup, run_clinics, run_witnesses
@@ -168,8 +169,10 @@ def start_coordinator(processes: ExitStack, node: Node) -> subprocess.Popen[byte
 
 
 def read_peak_memory_mb(pid: int) -> int:
+    """Include the front-end processes."""
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 10**6
+    own_mb = next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 10**6
+    return own_mb + sum(read_peak_memory_mb(child.pid) for child in psutil.Process(pid).children())
 
 
 async def sample_cpu_time(pid: int, samples: list[tuple[float, float]]) -> None:

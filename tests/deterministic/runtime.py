@@ -220,7 +220,7 @@ class Process(asyncio.AbstractEventLoop):
 class Stream:
     """Stands for a TlsStream: bytes arrive in order, and only a reset loses any."""
 
-    unsent, expects_bulk_data = b"", False
+    unsent_bytes, expects_bulk_data = 0, False
     hint = ""
 
     def __init__(self, process, identity):

@@ -16,6 +16,7 @@ from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.migrations.startup import migrate_coordinator_state
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
+from peermoe.transport.front_end import FrontEndPool
 
 # A round allocates many objects without cycles, and frees them at its close. Scanning them earlier stalls it.
 _MIN_YOUNG_COUNT, _MAX_YOUNG_COUNT = 20_000, 1_000_000
@@ -46,6 +47,7 @@ def run_coordinator(config_path: Path) -> None:
         migrate_coordinator_state(config, genesis)
         matcher = create_matcher(config.rounds.matching or DEFAULT_STRATEGY, genesis.model)
         service = CoordinatorService(config, genesis, matcher, tasks)
+        service.endpoint.front_ends = FrontEndPool(config.credentials)
         tasks.start_service(service.archive.flush_on_shutdown())
         api = CoordinatorApi(service)
         if config.enrolment:

@@ -257,7 +257,7 @@ class CoordinatorService:
         core.on_failure = tasks.stop_node
         if self.ledger.has_followed or self._committer:
             self._reported_bytes = self.meter.count_bytes()
-        self._reported_cpu_s = time.process_time()
+        self._reported_cpu_s = self._read_cpu_time()
         self._update_limiter()
         if state.sequence == _FIRST_EPOCH_SEQUENCE:
             self.limiter.open_first_epoch()
@@ -333,7 +333,7 @@ class CoordinatorService:
                 self.limiter.open_round()
 
     def _publish_result(self, result: RoundResult) -> None:
-        total_bytes, total_cpu_s = self.meter.count_bytes(), time.process_time()
+        total_bytes, total_cpu_s = self.meter.count_bytes(), self._read_cpu_time()
         result.server_bytes = total_bytes - self._reported_bytes
         result.coordinator_cpu_s = round(total_cpu_s - self._reported_cpu_s, 3)
         self._reported_bytes, self._reported_cpu_s = total_bytes, total_cpu_s
@@ -345,6 +345,10 @@ class CoordinatorService:
             result.duration_s,
             result.server_bytes,
         )
+
+    def _read_cpu_time(self) -> float:
+        front_ends = self.endpoint.front_ends
+        return time.process_time() + (front_ends.read_cpu_time() if front_ends else 0.0)
 
     async def _track_traffic(self) -> None:
         """The meter estimates received duplicates from the changes between its readings."""

@@ -17,7 +17,7 @@ from peermoe.transport.liveness import TICK_S, FailureDetector, Target
 from peermoe.transport.meter import TcpStatistics
 from peermoe.transport.outflows import BulkData as BulkData
 from peermoe.transport.outflows import Outflows
-from peermoe.transport.stream import TlsStream
+from peermoe.transport.stream import Stream
 from peermoe.transport.tls import COORDINATOR_ROLE, Identity
 from peermoe.transport.uplink import Uplink
 
@@ -62,7 +62,7 @@ class Link:
 class Connection(Target):
     close_reason: Exception
 
-    def __init__(self, link: Link, stream: TlsStream, identity: Identity) -> None:
+    def __init__(self, link: Link, stream: Stream, identity: Identity) -> None:
         self.identity = identity
         self._link = link
         self._loop = asyncio.get_running_loop()
@@ -262,7 +262,7 @@ class Connection(Target):
         for call_id in [call_id for call_id, is_replaceable in self._watched.items() if is_replaceable]:
             self._resolve_call(call_id, PeerStalledError(f"{self.identity.name} answers late"))
 
-    def _create_account(self, stream: TlsStream) -> Account | None:
+    def _create_account(self, stream: Stream) -> Account | None:
         if (limiter := self._link.limiter) is None:
             return None
         coordinator_count = (not limiter.is_clinic) + (self.identity.role == COORDINATOR_ROLE)

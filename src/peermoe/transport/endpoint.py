@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, TypeVar
 
 from peermoe.config import BYTES_PER_MEGABIT, Credentials, LinkConfig, split_address
 from peermoe.durations import OPERATION_TIMEOUT_S
@@ -24,6 +24,7 @@ from peermoe.transport.connection import Connection, Handler, Link
 from peermoe.transport.connection_limit import ConnectionLimit
 from peermoe.transport.dial import find_proxy
 from peermoe.transport.frames import PROTOCOL_VERSION, Greeting
+from peermoe.transport.front_end import FrontEndPool, RemoteStream
 from peermoe.transport.inflows import Downlink
 from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.liveness import CLINIC_POLICY, COORDINATOR_POLICY, FailureDetector
@@ -31,10 +32,11 @@ from peermoe.transport.meter import ByteMeter
 from peermoe.transport.network import TLS_NETWORK, Network
 from peermoe.transport.pool import Peer as Peer
 from peermoe.transport.pool import PeerPool
-from peermoe.transport.stream import TlsStream
+from peermoe.transport.stream import Stream, TlsStream
 from peermoe.transport.uplink import Uplink
 
 PartitionScope = Literal["all", "peers", "none"]
+StreamT = TypeVar("StreamT", bound=Stream)
 
 # A handshake between peers gets this multiple of the operation timeout. No caller blocks on it, and a retry
 # would add to the load that has delayed it.
@@ -68,6 +70,7 @@ class Endpoint:
         self.on_unreachable: Callable[[Peer], None] = lambda _: None
         # Takes over an accepted stream that selects HTTP or has no certificate, with its remote host.
         self.serve_http: Callable[[TlsStream, str], object] | None = None
+        self.front_ends: FrontEndPool | None = None
         # Dictionaries keep the order of connections independent of their memory addresses.
         self.connections: dict[Connection, None] = {}
         # node name -> its protocol version, if its last connection was refused because of that
@@ -100,6 +103,8 @@ class Endpoint:
     def reload_credentials(self) -> None:
         """Use the current certificate files for new connections."""
         self._streams.reload_credentials()
+        if self.front_ends:
+            self.front_ends.reload_credentials()
         self.identity = self._streams.load_identity(self._credentials)
 
     async def dial_node(
@@ -193,6 +198,8 @@ class Endpoint:
             self.link.limiter.release_tokens()
         for connection in list(self.connections):
             connection.abort()
+        if self.front_ends:
+            self.front_ends.stop_processes()
 
     def _is_partitioned(self, connection: Connection) -> bool:
         is_peer_link = connection.identity.role == self.identity.role
@@ -244,19 +251,22 @@ class Endpoint:
         async for stream, host in streams:
             self.tasks.start_task(self._serve_stream(stream, host))
 
-    async def _serve_stream(self, stream: TlsStream, host: str) -> None:
+    async def _serve_stream(self, local: TlsStream, host: str) -> None:
         # A clinic may first require an uptime of this coordinator.
         commands = self.commands
         idle_s = self.link.limiter.reconnection_s if commands and self.link.limiter else 0
         with contextlib.suppress(OSError):
             async with limit_running_time(_BACKGROUND_TIMEOUT_RATIO * OPERATION_TIMEOUT_S + idle_s):
-                with _close_on_error(stream), self._handshakes.track_connection(host):
-                    is_unpaid = commands and await commands.wait_before_handshake(
-                        host, stream.peek_client_hello
-                    )
-                    certificate = await stream.complete_handshake()
-                if self.serve_http and (stream.is_http or not certificate):
-                    self.serve_http(stream, host)
+                with self._handshakes.track_connection(host):
+                    with _close_on_error(local):
+                        is_unpaid = commands and await commands.wait_before_handshake(
+                            host, local.peek_client_hello
+                        )
+                        stream = await self._offload_stream(local)
+                    with _close_on_error(stream):
+                        certificate = await stream.complete_handshake()
+                if self.serve_http and stream is local and (local.is_http or not certificate):
+                    self.serve_http(local, host)
                     return
                 if not certificate:
                     stream.close()
@@ -270,6 +280,13 @@ class Endpoint:
                 elif is_unpaid and is_member and not connection.closed.done():
                     connection.send_advance(DIAL_BYTES)
 
+    async def _offload_stream(self, stream: TlsStream) -> TlsStream | RemoteStream:
+        if self.front_ends is None:
+            return stream
+        # Until it has read the ledger, a coordinator knows the fleet's size only from its connections.
+        clinic_count = max(len(self.connections), self.link.limiter.clinic_count if self.link.limiter else 0)
+        return await self.front_ends.offload_stream(stream, clinic_count)
+
     async def _greet_peer(self, address: str, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
         connection = self._open_connection(stream, certificate)
         connection.lease.is_proxied = find_proxy(*split_address(address)) is not None
@@ -281,7 +298,7 @@ class Endpoint:
             raise
         return connection
 
-    def _open_connection(self, stream: TlsStream, certificate: dict[str, Any]) -> Connection:
+    def _open_connection(self, stream: Stream, certificate: dict[str, Any]) -> Connection:
         connection = Connection(self.link, stream, tls.parse_peer_identity(certificate))
         connection.send_greeting()
         return connection
@@ -295,7 +312,7 @@ async def _require_uptime(stream: TlsStream, uptime_s: float) -> None:
 
 
 @contextlib.contextmanager
-def _close_on_error(stream: TlsStream) -> Iterator[TlsStream]:
+def _close_on_error(stream: StreamT) -> Iterator[StreamT]:
     try:
         yield stream
     except BaseException:

@@ -78,7 +78,7 @@ class ByteLimiter:
         self.lowest_level = -math.inf
         self._loop = asyncio.get_running_loop()
         self._level = self._round_level = self._round_capacity = 0.0
-        self._clinic_count = self._coordinator_count = 1
+        self.clinic_count = self._coordinator_count = 1
         self._storage_count = 0
         self._set_allowance(allowance)
         self._refilled_at = self._loop.time()
@@ -103,9 +103,9 @@ class ByteLimiter:
         """It pays for what the storage peers' buckets gain and hold, unless they outnumber the clinics."""
         shares = self.allowance.shares
         storage_share = (
-            STORAGE_SCALE * (shares.refill + shares.clinics) * min(self._storage_count, self._clinic_count)
+            STORAGE_SCALE * (shares.refill + shares.clinics) * min(self._storage_count, self.clinic_count)
         )
-        return (shares.round * self._clinic_count - storage_share) * self.allowance.clinic_bytes
+        return (shares.round * self.clinic_count - storage_share) * self.allowance.clinic_bytes
 
     @property
     def reconnection_s(self) -> float:
@@ -164,7 +164,7 @@ class ByteLimiter:
 
     def set_fleet_size(self, clinic_count: int, coordinator_count: int, storage_count: int = 0) -> None:
         self._storage_count = storage_count
-        self._clinic_count, self._coordinator_count = max(clinic_count, 1), coordinator_count
+        self.clinic_count, self._coordinator_count = max(clinic_count, 1), coordinator_count
         self._set_allowance(self.allowance)
         if self._refillable and self._needs_refill():
             self._schedule_dispatch()
@@ -178,13 +178,13 @@ class ByteLimiter:
         """A new network's time before its first round has an allowance of its own."""
         self.open_round()
         # The clinics' buckets were empty when it began, so it may fill them.
-        self._round_level += self.allowance.shares.clinics * self._clinic_count * self.allowance.clinic_bytes
+        self._round_level += self.allowance.shares.clinics * self.clinic_count * self.allowance.clinic_bytes
         self._round_capacity, self._level = self._round_level, self._capacity
 
     def open_epoch(self) -> None:
         """Call only for an epoch that `EpochGrants` allows, once a quorum has promised it."""
         clinic_bytes = self.allowance.shares.epoch * self.allowance.clinic_bytes
-        self._add_tokens(self._clinic_count * clinic_bytes, is_capped=False)
+        self._add_tokens(self.clinic_count * clinic_bytes, is_capped=False)
         # The next restart would lose what stays here.
         self._distribute_tokens(self._capacity, clinic_bytes)
 
@@ -223,7 +223,7 @@ class ByteLimiter:
         )
         byte_count += max((count for _, count in self._waiters.values()), default=0)
         return (
-            max(byte_count - self._level, _MIN_CHUNK_BYTES) / (self._clinic_count * self.refill_rate)
+            max(byte_count - self._level, _MIN_CHUNK_BYTES) / (self.clinic_count * self.refill_rate)
             if byte_count
             else 0.0
         )
@@ -293,8 +293,8 @@ class ByteLimiter:
         if self.is_clinic:
             share, max_reserve = allowance.bucket_scale * shares.clinics, _MAX_RESERVE_BYTES
         else:
-            share = shares.coordinators * self._clinic_count / self._coordinator_count
-            max_reserve = self._clinic_count * _MAX_COORDINATOR_RESERVE_BYTES
+            share = shares.coordinators * self.clinic_count / self._coordinator_count
+            max_reserve = self.clinic_count * _MAX_COORDINATOR_RESERVE_BYTES
         self._capacity = max(share * allowance.clinic_bytes, DIAL_BYTES + HANDSHAKE_BYTES)
         self._reserve = min(_RESERVE_SHARE * self._capacity, max_reserve)
 
@@ -365,7 +365,7 @@ class ByteLimiter:
         self._is_dispatch_due = False
         self._refill_tokens()
         used_bytes = self._resume_senders(Priority.CONTROL, 0)
-        peer_count = max(len(self._accounts), self._clinic_count)
+        peer_count = max(len(self._accounts), self.clinic_count)
         urgent_bytes = max(
             (count for rank, count in self._waiters.values() if rank == URGENT_RANK), default=0
         )
@@ -445,7 +445,7 @@ class ByteLimiter:
             account.send_tokens(priority, byte_count)
 
     def _count_min_refill_bytes(self) -> float:
-        return max(self._reserve / self._clinic_count / 16, _MIN_CHUNK_BYTES)
+        return max(self._reserve / self.clinic_count / 16, _MIN_CHUNK_BYTES)
 
 
 class Account:

@@ -45,10 +45,9 @@ class Network:
     async def connect_stream(
         self, address: str, credentials: Credentials, source_host: str | None, hint: str = ""
     ) -> TlsStream:
-        """`hint` replaces the ClientHello's ALPN names. Raises OSError."""
-        context = (_get_context.__wrapped__ if hint else _get_context)(credentials, is_server=False)
-        if hint:
-            context.set_alpn_protocols([hint])
+        """`hint` replaces the key's start among the ClientHello's ALPN names. Raises OSError."""
+        get_context = _get_context.__wrapped__ if hint else _get_context
+        context = get_context(credentials, is_server=False, hint=hint)
         server_name = split_address(address)[0]
         return TlsStream(await connect_socket(address, source_host), context, server_name=server_name)
 
@@ -69,9 +68,13 @@ TLS_NETWORK = Network()
 
 
 @functools.cache
-def _get_context(credentials: Credentials, *, is_server: bool) -> ssl.SSLContext:
+def _get_context(credentials: Credentials, *, is_server: bool, hint: str = "") -> ssl.SSLContext:
     return tls.create_context(
-        credentials.ca_file, credentials.certificate_file, credentials.key_file, is_server=is_server
+        credentials.ca_file,
+        credentials.certificate_file,
+        credentials.key_file,
+        is_server=is_server,
+        hint=hint,
     )
 
 

@@ -12,7 +12,7 @@ from peermoe.transport.frames import CONTROL_PRIORITY, HEADER, LOWEST_PRIORITY, 
 from peermoe.transport.limiter import Account
 from peermoe.transport.liveness import Lease
 from peermoe.transport.meter import TcpStatistics, estimate_wire_bytes
-from peermoe.transport.stream import CHUNK_S, MAX_RECORD_BYTES, TlsStream
+from peermoe.transport.stream import CHUNK_S, MAX_RECORD_BYTES, Stream
 from peermoe.transport.uplink import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, Uplink, get_rank
 
 _MAX_WRITE_BUFFER_BYTES: Final = 128 << 20
@@ -73,7 +73,7 @@ class BulkData:
 
 
 class Outflows:
-    def __init__(self, stream: TlsStream, lease: Lease, uplink: Uplink) -> None:
+    def __init__(self, stream: Stream, lease: Lease, uplink: Uplink) -> None:
         self.flows: dict[int, BulkData] = {}
         self.sent_bytes = 0
         # The rank of the flow that is sent next.
@@ -195,8 +195,8 @@ class Outflows:
         statistics = self.stream.read_statistics()
         if statistics and self.account:
             self.account.charge_retransmissions(statistics.retransmitted_bytes)
-        if statistics and self.stream.unsent:
-            return statistics._replace(unsent_bytes=statistics.unsent_bytes + len(self.stream.unsent))
+        if statistics and self.stream.unsent_bytes:
+            return statistics._replace(unsent_bytes=statistics.unsent_bytes + self.stream.unsent_bytes)
         return statistics
 
     def write_frames(self, max_bulk_bytes: int) -> int:
@@ -209,9 +209,9 @@ class Outflows:
         data, stream = b"".join(parts), self.stream
         self.sent_bytes += len(data)
         stream.write_data(data)
-        if len(stream.unsent) > _MAX_WRITE_BUFFER_BYTES:
+        if stream.unsent_bytes > _MAX_WRITE_BUFFER_BYTES:
             self._loop.call_soon(self._lease.target.abort)
-        if stream.unsent:
+        if stream.unsent_bytes:
             self._block_bulk()
         return len(data)
 
@@ -260,6 +260,6 @@ class Outflows:
         self._uplink.remove_bulk(self)
 
     def _unblock_bulk(self) -> None:
-        if not self.stream.unsent:
+        if not self.stream.unsent_bytes:
             self._is_blocked = False
             self.select_flow()

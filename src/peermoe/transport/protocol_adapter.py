@@ -33,7 +33,7 @@ class _StreamTransport(asyncio.Transport):
 
     def close(self) -> None:
         self._is_closing, self._stream.on_drained = True, self.abort
-        if not self._stream.unsent:
+        if not self._stream.unsent_bytes:
             self.abort()
 
     def abort(self) -> None:

@@ -14,7 +14,7 @@ import struct
 import threading
 import weakref
 from collections.abc import Callable, Container
-from typing import Any
+from typing import Any, Protocol
 
 from peermoe.runtime.tasks import Worker
 from peermoe.transport.liveness import TICK_S
@@ -42,6 +42,31 @@ _MIN_PACED_BYTES, _MAX_MODEL_AGE_S = 4096, 5.0
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
+class Stream(Protocol):
+    """What a connection uses of a `TlsStream`."""
+
+    is_closed: bool
+    expects_bulk_data: bool
+    on_drained: Callable[[], None]
+
+    @property
+    def unsent_bytes(self) -> int: ...
+
+    def start_reading(
+        self, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]
+    ) -> None: ...
+
+    def limit_unsent_bytes(self, byte_count: int) -> None: ...
+
+    def limit_rate(self, bytes_per_s: float | None) -> None: ...
+
+    def read_statistics(self) -> TcpStatistics | None: ...
+
+    def write_data(self, data: bytes) -> None: ...
+
+    def close(self) -> None: ...
+
+
 class _Poller:
     """Reads all streams of one event loop into one buffer, and finds their backlogs with one system call."""
 
@@ -51,6 +76,7 @@ class _Poller:
         self._epoll = select.epoll()
         # descriptor -> a function that reads, and returns whether it has stopped at a short record
         self._readers: dict[int, Callable[[], bool]] = {}
+        self.before_reading: Callable[[], None] = lambda: None
         loop.add_reader(self._epoll.fileno(), self.read_streams)
 
     def add_reader(self, descriptor: int, read_records: Callable[[], bool]) -> None:
@@ -64,6 +90,7 @@ class _Poller:
 
     def read_streams(self) -> None:
         """A busy loop may iterate less often than a peer writes, so one read a wake-up is too few."""
+        self.before_reading()
         readers = self._readers
         unfinished: Container[int] = readers
         for _ in range(_MAX_READS_PER_WAKEUP):
@@ -77,6 +104,12 @@ class _Poller:
 
 
 _pollers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Poller] = weakref.WeakKeyDictionary()
+
+
+def get_poller() -> _Poller:
+    loop = asyncio.get_running_loop()
+    poller = _pollers[loop] = _pollers.get(loop) or _Poller(loop)
+    return poller
 
 
 class TlsStream:
@@ -103,18 +136,22 @@ class TlsStream:
             )
         self.is_closed = False
         # The data that the kernel has not taken yet.
-        self.unsent = bytearray()
+        self._unsent = bytearray()
         # While true, a slow sender's data is read in batches, which delays it by up to `CHUNK_S`.
         self.expects_bulk_data = False
         # Called when the kernel has taken data that had to wait.
         self.on_drained: Callable[[], None] = lambda: None
         self._descriptor = self.socket.fileno()
         self._loop = loop = asyncio.get_running_loop()
-        self._poller = _pollers[loop] = _pollers.get(loop) or _Poller(loop)
+        self._poller = get_poller()
         self._written_at = self._restarted_at = loop.time()
         # The lock keeps `close` from freeing the descriptor while the worker uses it.
         self._worker, self._handshake_lock = worker, threading.Lock()
         self.meter = meter.track_socket(self.socket) if meter else None
+
+    @property
+    def unsent_bytes(self) -> int:
+        return len(self._unsent)
 
     @property
     def is_http(self) -> bool:
@@ -174,13 +211,13 @@ class TlsStream:
     def read_statistics(self) -> TcpStatistics | None:
         return None if self.is_closed else read_statistics(self.socket)
 
-    def write_data(self, data: bytes) -> None:
+    def write_data(self, data: bytes | memoryview) -> None:
         if self.is_closed:
             return
         if self.meter:
             self.meter.record_write(len(data))
-        if self.unsent:
-            self.unsent += data
+        if self._unsent:
+            self._unsent += data
             return
         now = self._loop.time()
         is_due = len(data) > _MIN_PACED_BYTES or now - self._restarted_at > _MAX_MODEL_AGE_S
@@ -188,7 +225,7 @@ class TlsStream:
             self._restart_bbr()
         self._written_at = now
         if (count := self._send_records(data)) < len(data):
-            self.unsent += memoryview(data)[count:]
+            self._unsent += memoryview(data)[count:]
             self._loop.add_writer(self._descriptor, self._resume_writing)
 
     def close(self) -> None:
@@ -198,7 +235,7 @@ class TlsStream:
         with self._handshake_lock:
             self.is_closed = True
         self._loop.remove_writer(self._descriptor)
-        self.unsent = bytearray()
+        self._unsent = bytearray()
         if self.meter:
             self.meter.close()
         with contextlib.suppress(OSError), self.socket:
@@ -256,13 +293,13 @@ class TlsStream:
             self._poller.add_reader(self._descriptor, self._read_records)
 
     def _resume_writing(self) -> None:
-        del self.unsent[: self._send_records(self.unsent)]
+        del self._unsent[: self._send_records(self._unsent)]
         self._written_at = self._loop.time()
-        if not self.unsent:
+        if not self._unsent:
             self._loop.remove_writer(self._descriptor)
             self.on_drained()
 
-    def _send_records(self, data: bytes | bytearray) -> int:
+    def _send_records(self, data: bytes | bytearray | memoryview) -> int:
         """Return the number of bytes that the kernel has taken."""
         count = 0
         try:

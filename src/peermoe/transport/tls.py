@@ -15,6 +15,8 @@ CLINIC_ROLE = "clinic"
 WITNESS_ROLE = "witness"
 # The ALPN name with which a client selects enrolment at a coordinator. Nodes do not offer it.
 HTTP_PROTOCOL = "http/1.1"
+# A clinic offers this name, which no server selects. A coordinator passes such a client to a front end.
+CLINIC_PROTOCOL = "peermoe"
 # A client also offers this prefix and the start of its key as an ALPN name, which no server selects. Before
 # the handshake, nothing else distinguishes the clients behind one address.
 KEY_HINT_PATTERN = re.compile(rb"key-[0-9a-f]{4}")
@@ -35,8 +37,9 @@ def format_key_hint(key: str) -> str:
 
 
 def create_context(
-    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool
+    ca_file: Path, certificate_file: Path, key_file: Path, *, is_server: bool, hint: str = ""
 ) -> ssl.SSLContext:
+    """A client offers `hint` instead of the start of its key."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
@@ -55,7 +58,8 @@ def create_context(
         raise InputError(f"cannot load {certificate_file}, {key_file} and {ca_file}: {error}") from error
     identity = load_identity(certificate_file)
     if not is_server:
-        context.set_alpn_protocols([format_key_hint(identity.key)])
+        names = [CLINIC_PROTOCOL] if identity.role == CLINIC_ROLE else []
+        context.set_alpn_protocols([hint or format_key_hint(identity.key), *names])
     elif identity.role == COORDINATOR_ROLE:
         # A clinic has no certificate when it joins. `Endpoint` gives such a client only HTTP.
         context.verify_mode = ssl.CERT_OPTIONAL
