@@ -3,6 +3,7 @@
 import functools
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Final
@@ -47,7 +48,14 @@ _NOT_MEASURED_PATTERN: Final = re.compile(
 
 def join_spellings(spellings: Iterable[str]) -> str:
     """Return a regular expression for the longest of `spellings` that ends at the end of a word."""
-    alternatives = "|".join(map(re.escape, sorted(set(spellings), key=len, reverse=True)))
+    # `re` tries every alternative in turn, but skips one at once by a case-sensitive initial.
+    suffixes = defaultdict[str, list[str]](list)
+    for spelling in sorted(set(spellings), key=len, reverse=True):
+        suffixes[spelling[:1].lower()].append(re.escape(spelling[1:]))
+    alternatives = "|".join(
+        f"(?-i:[{re.escape(initial + initial.upper())}])(?:{'|'.join(group)})" if initial else ""
+        for initial, group in suffixes.items()
+    )
     return rf"(?:{alternatives})(?:(?<![a-z])|(?![a-z]|/\D))"
 
 

@@ -22,6 +22,10 @@ _UNREAD_VALUE_PATTERN: Final = re.compile(
     | breathing[ ](?:at[ ])?(?:[1-8]|2[5-9]|[3-9]\d)[ ]?(?:times[ ])?(?:a|per|/)[ ]?min)""",
     re.I | re.X,
 )
+# A part of each match of the two patterns above. It starts with a digit, which `re` finds much faster.
+_UNREAD_HINT_PATTERN: Final = re.compile(
+    r"\d(?:[ ,/]{0,2}v|(?<=[4-8])\d(?:[/-][1-6]| ?%)|(?<=[ :=][1-5])\d\b| ?(?:times )?(?:a|per|/) ?min)", re.I
+)
 
 
 class Levels(NamedTuple):
@@ -59,6 +63,8 @@ def list_implicit_columns(declared: Sequence[Column]) -> list[Column]:
 
 def has_unread_critical_value(text: str) -> bool:
     """Whether `text` has a critical vital sign in a form that the reader leaves there."""
+    if not _UNREAD_HINT_PATTERN.search(text):
+        return False
     if any(sum(map(int, scores)) < _MIN_COMA_SCORE for scores in _COMA_SCALE_PATTERN.findall(text)):
         return True
     return bool(_UNREAD_VALUE_PATTERN.search(text))

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from peermoe.model.builtin.features import Hashes, ParsedFeatures, extract_features
+from peermoe.model.builtin.features import Hashes, ParsedFeatures, extract_features, find_members
 from peermoe.model.builtin.spec import Options
 from peermoe.text.emergency_list import EMERGENCY_TERMS
 from peermoe.text.negation import AMBIGUOUS
@@ -32,8 +32,8 @@ def hash_emergency_term(term: str) -> tuple[Hashes, Hashes]:
 def find_emergency_terms(features: ParsedFeatures) -> Iterator[tuple[int, str, bool]]:
     """Yield the row and the spelling of each occurrence, and whether a negation may cover it."""
     (first_words, terms), words = _index_terms(), features.word_terms[:, 0]
-    starts = np.flatnonzero(first_words.take(first_words.searchsorted(words), mode="clip") == words)
-    rows = np.searchsorted(features.words.offsets, starts, "right") - 1
+    starts = find_members(words, first_words).nonzero()[0]
+    rows = features.words.offsets.searchsorted(starts, "right") - 1
     for row, start in zip(rows.tolist(), starts.tolist(), strict=True):
         for term, hashes in terms[int(words[start])].items():
             if words[start : (stop := start + len(hashes))].tolist() == hashes:

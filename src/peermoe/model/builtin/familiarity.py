@@ -8,7 +8,7 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from typing import Final
 
 import numpy as np
@@ -24,6 +24,7 @@ from peermoe.model.builtin.features import (
     ParsedFeatures,
     compute_buckets,
     extract_features,
+    find_members,
     hash_phrase,
 )
 from peermoe.model.builtin.spec import GENERAL_EXPERT, Options
@@ -56,6 +57,7 @@ _MAX_LENGTH_RATIO: Final = 3
 _MIN_LONG_NOTE_TERM_COUNT: Final = 60
 # A word that is always ambiguous is as frequent as that form, to within this fraction. A collision seldom is.
 _MAX_FORM_DEVIATION: Final = 0.2
+_MAX_CACHED_MEASUREMENT_COUNT: Final = 4096
 # Shorter clinical words are mostly parts of the body and qualifiers, not complaints or diagnoses.
 _TERM_PATTERN: Final = re.compile(r"[a-z]{6,40}")
 
@@ -93,10 +95,17 @@ def _select_prose_words(words: Iterable[tuple[int, str]], notes: Sequence[Note])
 
 
 def _estimate_frequencies(tables: tuple[Vector, Vector], terms: Hashes) -> Vector:
-    first, second = (
-        table[compute_buckets(terms, len(table), shift)] for table, shift in zip(tables, (0, 16), strict=True)
+    first, second = tables
+    return np.minimum(
+        first.take(compute_buckets(terms, len(first))), second.take(compute_buckets(terms, len(second), 16))
     )
-    return np.minimum(first, second)
+
+
+@lru_cache(maxsize=256)
+def _hash_cell_terms(column: str, words: str, options: Options) -> Hashes:
+    """Return the terms that `words` add to the name of their column."""
+    terms = extract_features([f"{column} {words}", column], options).terms
+    return np.setdiff1d(terms.slice_rows(0, 1).hashes, terms.slice_rows(1, 2).hashes)
 
 
 class FamiliarityTest:
@@ -105,6 +114,7 @@ class FamiliarityTest:
     def __init__(self, shared: Tensors, options: Options, is_acuity: bool = False) -> None:
         self._options, self._is_acuity = options, is_acuity
         self._flag_frequencies: dict[tuple[str, tuple[str, ...]], float] = {}
+        self._rare_measurements: dict[tuple[int, ...], bool] = {}
         self._tables = shared["linear_frequencies"], shared["expert_frequencies"]
         # A private network's tables are constant.
         self.has_frequencies = bool(np.ptp(self._tables[0]))
@@ -156,15 +166,13 @@ class FamiliarityTest:
         bounds = [np.interp(quantiles, np.linspace(0, 1, len(t) - 1), np.sort(t[1:])) for t in self._tables]
         return list(np.minimum(*bounds).tolist())
 
-    def _find_frequent_words(self, word_terms: Hashes) -> NDArray[np.bool_]:
-        return np.asarray(np.minimum(*self._estimate_frequencies(word_terms).T) > self._min_frequency)
-
     def find_untrained_words(
         self, features: Features, notes: Sequence[Note], has_encoder: bool
     ) -> UntrainedWords:
         """A pretrained encoder reads every word, but only training shows that one is an emergency."""
         assert isinstance(features, ParsedFeatures)
-        word_estimates = self._estimate_frequencies(features.word_terms[:, 0])
+        evidence = self.trained_terms.get_evidence(features)
+        word_estimates = evidence.frequencies[:, 0]
         rows, findings = dict[int, list[str]](), list[tuple[int, str]]()
         if not has_encoder:
             is_untrained = self.trained_terms.find_dropped_words(features)
@@ -173,7 +181,7 @@ class FamiliarityTest:
                 self._zero_frequency, self._min_word_frequency * self._is_acuity
             )
             if self._has_filter and self._is_acuity:
-                is_untrained = ~self.trained_terms.confirm_terms(features.word_terms[:, 0])
+                is_untrained = ~evidence.is_trained[:, 0]
             for row, words in _list_terms(features, is_untrained, WordKind.RARE).items():
                 if has_unread_clause(join_words(notes[row]).lower(), set(words)):
                     findings += [(row, word) for word in words]
@@ -224,6 +232,14 @@ class FamiliarityTest:
         return occurrences
 
     def is_rare_measurement(self, terms: Sequence[int], is_marked: bool = True) -> bool:
+        """A version has few distinct lists of `terms`: one for each level of a value, and each code."""
+        if (is_rare := self._rare_measurements.get(key := (is_marked, *terms))) is None:
+            if len(self._rare_measurements) >= _MAX_CACHED_MEASUREMENT_COUNT:
+                self._rare_measurements.clear()
+            is_rare = self._rare_measurements[key] = self._test_measurement(terms, is_marked)
+        return is_rare
+
+    def _test_measurement(self, terms: Sequence[int], is_marked: bool) -> bool:
         hashes = np.array(terms, np.uint32)
         if is_marked and not self.trained_terms.confirm_decisive_terms(hashes):
             return True
@@ -286,8 +302,7 @@ class FamiliarityTest:
         return self._flag_frequencies[key]
 
     def _estimate_cell_frequency(self, column: str, words: str) -> float:
-        terms = extract_features([f"{column} {words}", column], self._options).terms
-        own_terms = np.setdiff1d(terms.slice_rows(0, 1).hashes, terms.slice_rows(1, 2).hashes)
+        own_terms = _hash_cell_terms(column, words, self._options)
         return float(self._estimate_frequencies(own_terms).min()) if len(own_terms) else 0.0
 
     def detect_unfamiliar_texts(
@@ -296,14 +311,13 @@ class FamiliarityTest:
         """A vital sign that has moved out of a text is as much evidence as a known word."""
         assert isinstance(features, ParsedFeatures)
         hashes, starts = features.words.hashes, features.words.offsets[:-1]
-        is_unknown = ~self._find_frequent_words(features.word_terms) & (hashes != 0)
-        is_content = _FUNCTION_HASHES.take(_FUNCTION_HASHES.searchsorted(hashes), mode="clip") != hashes
+        frequencies, is_marked, _ = self.trained_terms.get_evidence(features)
+        is_unknown = (np.minimum(frequencies[:, 0], frequencies[:, 1]) <= self._min_frequency) & (hashes != 0)
+        is_content = ~find_members(hashes, _FUNCTION_HASHES)
         is_known = is_content & ~is_unknown
         scores = np.add.reduceat(self._known_score * is_known + self._unknown_score * is_unknown, starts)
         scores += self._known_score * np.array(moved_counts)
-        is_known[is_known] = self.trained_terms.filter.confirm_terms(features.word_terms[is_known]).all(
-            axis=1
-        )
+        is_known &= is_marked[:, 0] & is_marked[:, 1]
         has_known_word, lengths = np.logical_or.reduceat(is_known, starts), features.words.lengths
         # Without the vocabulary, nothing shows whether a new word may be a complaint.
         may_lack_known_word = is_filtered and self._has_short_notes

@@ -5,7 +5,7 @@ import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,7 +28,10 @@ _CHUNK_CHARACTER_COUNT: Final = 30_000
 # Relative bin widths. The finest separates 37.0 from 38.6, and the coarsest 60 from 82.
 _BIN_WIDTHS: Final = np.array([0.04, 0.11, 0.3])
 _BIN_OFFSETS: Final = np.array([0.0, 0.5, 0.25])
-_MULTIPLIER: Final = np.uint32(0x9E3779B1)
+# An operation with a scalar first converts it to such an array, which doubles the time for a short note.
+_MULTIPLIER, _FIRST_SHIFT, _SECOND_SHIFT, _HALF_MASK, _ZERO = (
+    np.array(value, np.uint32) for value in (0x9E3779B1, 15, 16, 0xFFFF, 0)
+)
 _AMBIGUITY_SALT: Final = np.uint32(4)
 _REPORT_SALT: Final = np.uint32(5)
 
@@ -64,7 +67,7 @@ class HashRows:
         """Return the positions of the hashes of `rows`, and the offset of each row among those."""
         lengths = self.lengths[rows]
         offsets = compute_offsets(lengths)
-        return np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths), offsets
+        return np.arange(offsets[-1]) + (self.offsets[rows] - offsets[:-1]).repeat(lengths), offsets
 
     def select_rows(self, rows: Indices) -> "HashRows":
         positions, offsets = self.locate_rows(rows)
@@ -74,14 +77,16 @@ class HashRows:
         offsets = self.offsets[start : stop + 1]
         return HashRows(self.hashes[offsets[0] : offsets[-1]], offsets - offsets[0])
 
-    def count_earlier_occurrences(self) -> Indices:
-        """Return how often each hash occurs before itself in its row."""
-        keys = np.repeat(np.arange(self.row_count, dtype=np.uint64) << 32, self.lengths) | self.hashes
-        order, positions = np.argsort(keys, kind="stable"), np.arange(len(keys))
-        starts = np.maximum.accumulate(positions * (np.diff(keys[order], prepend=keys[:1]) != 0))
-        counts = np.empty(len(keys), np.intp)
-        counts[order] = positions - starts
-        return counts
+    def find_repetitions(self, count: int) -> NDArray[np.bool_]:
+        """Return whether each hash occurs at least `count` times before itself in its row."""
+        # Sorting hash and position as one integer is several times faster than a stable argsort.
+        keys = self.hashes.astype(np.uint64) << 32 | np.arange(len(self.hashes), dtype=np.uint64)
+        keys.sort()
+        positions, hashes = keys.astype(np.uint32), keys >> 32
+        rows = np.arange(self.row_count).repeat(self.lengths).take(positions)
+        is_repeated = np.zeros(len(keys), bool)
+        is_repeated[positions[count:]] = (hashes[count:] == hashes[:-count]) & (rows[count:] == rows[:-count])
+        return is_repeated
 
     def get_buckets(self, bucket_count: int, shift: int = 0) -> Indices:
         return compute_buckets(self.hashes, bucket_count, shift)
@@ -126,8 +131,10 @@ class ParsedFeatures(Features):
     token_indices: Indices
     polarities: NDArray[np.uint8]
     ambiguous_terms: Hashes
-    # For each extracted term, the one or two terms of words or stems that it consists of, or zeros.
-    term_sources: Hashes
+    # For each extracted term, the flat indices in `word_terms` of its one or two words or stems, or zeros.
+    term_sources: NDArray[np.int32]
+    # What the last shared version that read these features says about `word_terms`.
+    evidence_cache: dict[object, Any] = field(default_factory=dict, kw_only=True)
     # Set once the untrained terms and words have been removed.
     gate_words: HashRows | None = field(default=None, kw_only=True)
     untrained_terms: HashRows | None = field(default=None, kw_only=True)
@@ -137,26 +144,35 @@ class ParsedFeatures(Features):
 
     def list_words(self, is_selected: NDArray[np.bool_]) -> Iterator[tuple[int, str]]:
         """Yield the row and the spelling of each selected word."""
-        positions = np.flatnonzero(is_selected & (self.words.hashes != 0))
+        if not len(positions := (is_selected & (self.words.hashes != _ZERO)).nonzero()[0]):
+            return
         rows = self.words.offsets.searchsorted(positions, "right") - 1
         for row, index in zip(rows.tolist(), self.token_indices[positions].tolist(), strict=True):
             yield row, self.tokens[index].decode(errors="replace")
 
 
 def compute_buckets(hashes: Hashes, bucket_count: int, shift: int = 0) -> Indices:
-    """Map 16 bits of each hash, from bit `shift`, to a bucket. Only the bias maps to bucket 0.
+    """Map 16 bits of each hash, from bit `shift` (0 or 16), to a bucket. Only the bias maps to bucket 0.
 
     More buckets than 16 bits can address use the whole hash.
     """
     if bucket_count > 1 << 16:
         return np.asarray((hashes.astype(np.int64) * (bucket_count - 1) >> 32) + (hashes != 0), np.intp)
-    bits = (hashes >> np.uint32(shift)) & np.uint32(0xFFFF)
-    return np.asarray((bits * np.uint32(bucket_count - 1) >> np.uint32(16)) + (hashes != 0), np.intp)
+    bits = hashes >> _SECOND_SHIFT if shift else hashes & _HALF_MASK
+    bits *= bucket_count - 1
+    bits >>= _SECOND_SHIFT
+    bits += hashes != _ZERO
+    return bits.astype(np.intp)
+
+
+def find_members(hashes: Hashes, sorted_hashes: Hashes) -> NDArray[np.bool_]:
+    """Equals `np.isin`, which takes ten times as long for one note."""
+    return np.asarray(sorted_hashes.take(sorted_hashes.searchsorted(hashes), mode="clip") == hashes)
 
 
 def compute_offsets(lengths: Indices) -> Indices:
     offsets = np.zeros(len(lengths) + 1, np.intp)
-    np.cumsum(lengths, out=offsets[1:])
+    np.add.accumulate(lengths, out=offsets[1:])
     return offsets
 
 
@@ -218,10 +234,12 @@ def _concatenate_features(chunks: Sequence[Features]) -> Features:
 
 
 def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
-    mixed = (first * _MULTIPLIER + second) * _MULTIPLIER
-    mixed ^= mixed >> np.uint32(15)
+    mixed = first * _MULTIPLIER + second
     mixed *= _MULTIPLIER
-    return mixed ^ (mixed >> np.uint32(16))
+    mixed ^= mixed >> _FIRST_SHIFT
+    mixed *= _MULTIPLIER
+    mixed ^= mixed >> _SECOND_SHIFT
+    return mixed
 
 
 def _encode_token(token: bytes) -> bytes:
@@ -287,7 +305,7 @@ def _compute_features(
 ) -> ParsedFeatures:
     tokens = list(chain.from_iterable([text.tokens for text in texts]))
     records = _read_tokens(tokens)
-    records = records.take(token_indices := np.flatnonzero(records["kind"] != _SIGN))
+    records = records.take(token_indices := (records["kind"] != _SIGN).nonzero()[0])
     hashes, kinds = records["hash"].copy(), records["kind"].astype(np.uint8)
     polarities = np.frombuffer(b"".join(text_polarities), np.uint8)[token_indices]
     positions = np.arange(len(hashes))
@@ -304,12 +322,14 @@ def _compute_features(
         terms[1:, 1] = combine_hashes(stems[:-1], stems[1:]) * (is_word[:-1] & is_word[1:])
     ambiguous_terms = combine_hashes(hashes, _AMBIGUITY_SALT)
     terms[:, 3] = ambiguous_terms * (is_word & (polarities & AMBIGUOUS != 0))
-    sources = np.zeros((*terms.shape, 2), np.uint32)
-    sources[:, :, 0] = (stems * is_word)[:, None]
-    sources[:, 0, 1] = sources[:, 3, 1] = terms[:, 0]
-    sources[1:, 1, 1] = stems[:-1] * is_word[1:]
-    if options.numbers:
-        rows = np.flatnonzero(kinds == _NUMBER)
+    is_gate_word = is_word | is_start
+    word_indices = (is_gate_word.cumsum(dtype=np.int32) * 2 - 2) * is_word
+    stem_indices = word_indices + is_word
+    sources = np.zeros((*terms.shape, 2), np.int32)
+    sources[:, :, 0] = stem_indices[:, None]
+    sources[:, 0, 1] = sources[:, 3, 1] = word_indices
+    sources[1:, 1, 1] = stem_indices[:-1] * is_word[1:]
+    if options.numbers and len(rows := (kinds == _NUMBER).nonzero()[0]):
         values = records["value"][rows]
         bins = (np.log1p(values)[:, None] / _BIN_WIDTHS + _BIN_OFFSETS).astype(np.uint32)
         bins = bins * np.uint32(len(_BIN_WIDTHS)) + np.arange(len(_BIN_WIDTHS), dtype=np.uint32)
@@ -319,18 +339,21 @@ def _compute_features(
         terms[rows, :-1] = combine_hashes(contexts[:, None], bins)
         # The following word is often a unit, as in "3 days".
         terms[rows, -1] = combine_hashes(~hashes[rows + 1], bins[:, -1]) * is_word[rows + 1]
-        sources[rows, :-1, 0] = terms[previous, :1]
-        sources[rows, -1, 0] = words[rows + 1]
+        sources[rows, :-1, 0] = word_indices[previous, None]
+        sources[rows, -1, 0] = word_indices[rows + 1]
 
     is_term = terms != 0
     is_term[:, 0] |= is_start
     if options.revision > 1:
         # Repeated remarks would otherwise outweigh any finding.
-        is_term[is_term] = _split_rows(terms[is_term]).count_earlier_occurrences() == 0
-    gate_rows = np.flatnonzero(is_word | is_start)
+        is_term[is_term] = ~_split_rows(terms[is_term]).find_repetitions(1)
+    gate_rows = is_gate_word.nonzero()[0]
     gate_words = (combine_hashes(hashes[gate_rows], np.uint32(AFFIRMED)) | np.uint32(1)) * is_word[gate_rows]
-    is_phrase_start = np.diff(np.cumsum(kinds >= _PUNCTUATION)[gate_rows], prepend=0) > 0
-    word_terms = np.stack([words[gate_rows], stems[gate_rows]], axis=1)
+    phrase_indices = (kinds >= _PUNCTUATION).cumsum()[gate_rows]
+    is_phrase_start = np.ones(len(gate_rows), bool)
+    is_phrase_start[1:] = phrase_indices[1:] > phrase_indices[:-1]
+    word_terms = np.empty((len(gate_rows), 2), np.uint32)
+    word_terms[:, 0], word_terms[:, 1] = words[gate_rows], stems[gate_rows]
     return ParsedFeatures(
         _split_rows(terms[is_term]),
         _split_rows(gate_words),
@@ -342,9 +365,9 @@ def _compute_features(
         token_indices[gate_rows],
         polarities[gate_rows],
         ambiguous_terms[gate_rows],
-        sources[is_term],
+        sources.reshape(-1, 2).compress(is_term.ravel(), axis=0),
     )
 
 
 def _split_rows(hashes: Hashes) -> HashRows:
-    return HashRows(hashes, np.append(np.flatnonzero(hashes == 0), len(hashes)))
+    return HashRows(hashes, np.concatenate([(hashes == _ZERO).nonzero()[0], [len(hashes)]]))

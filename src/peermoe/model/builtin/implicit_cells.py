@@ -5,6 +5,7 @@ import math
 import re
 import zlib
 from collections.abc import Iterator, Sequence
+from operator import attrgetter
 from typing import Final
 
 from peermoe.columns import Cell, Note
@@ -31,23 +32,28 @@ def find_untrained_rows(
 ) -> Iterator[int]:
     """Yield the row of each note with an untrained code, or such a value that alone may make it urgent."""
 
-    @functools.cache
     def is_untrained(cell: Cell, text: str) -> bool:
-        if not (cell.codes or (is_acuity and (is_critical_cell(cell) or count_abnormal_levels(cell) > 1))):
-            return False
         if not familiarity.has_frequencies:
             return _is_extreme_value(cell)
         if options.revision == 1:
             # No filter marks a bin's term, so a collision can pass for training.
-            terms = _list_binned_terms(cell, text, options)
-            return _is_extreme_value(cell) or familiarity.is_rare_measurement(terms, is_marked=False)
+            return _is_extreme_value(cell) or familiarity.is_rare_measurement(
+                _list_binned_terms(cell, text, options), is_marked=False
+            )
         return familiarity.is_rare_measurement(list_implicit_terms(cell))
 
+    is_decisive = _is_decisive_cell if is_acuity else attrgetter("codes")
     for row, note in enumerate(notes):
-        if not isinstance(note, str) and any(
-            is_untrained(cell, note.text * (options.revision == 1)) for cell in note.implicit_cells
-        ):
-            yield row
+        if not isinstance(note, str):
+            for cell in filter(is_decisive, note.implicit_cells):
+                if is_untrained(cell, note.text):
+                    yield row
+                    break
+
+
+@functools.lru_cache(maxsize=4096)
+def _is_decisive_cell(cell: Cell) -> bool:
+    return bool(cell.codes) or is_critical_cell(cell) or count_abnormal_levels(cell) > 1
 
 
 def _is_extreme_value(cell: Cell) -> bool:
@@ -64,5 +70,9 @@ def _list_binned_terms(cell: Cell, text: str, options: Options) -> list[int]:
     match = number and re.search(
         rf"(?:[^\W\d]\w{{0,20}}\W{{0,8}})?(?<![\d.]){re.escape(number[0])}(?!\d)", text
     )
-    hashes = extract_features([match[0]], options).terms.hashes.tolist() if match else []
-    return hashes[_MIDDLE_BIN_INDEX:][:1]
+    return _hash_last_number(match[0], options) if match else []
+
+
+@functools.lru_cache(maxsize=1024)
+def _hash_last_number(mention: str, options: Options) -> list[int]:
+    return list(extract_features([mention], options).terms.hashes.tolist()[_MIDDLE_BIN_INDEX:][:1])

@@ -29,14 +29,16 @@ def list_decisive_keys(terms: Hashes) -> Hashes:
     return combine_hashes(terms[:, None], _DECISIVE_SALTS).ravel()
 
 
-def _compute_buckets(terms: Hashes, part: int) -> Hashes:
-    return combine_hashes(terms, np.uint32(part)) % np.uint32(PART_LENGTH)
+def _compute_buckets(terms: Hashes, parts: Hashes) -> Hashes:
+    hashes = combine_hashes(terms, parts)
+    # NumPy vectorises the division by a constant, but not the remainder.
+    return hashes - hashes // PART_LENGTH * PART_LENGTH
 
 
 def mark_terms(terms: Hashes, shared: Tensors) -> Vector:
     """Return a clinic's term of the sum for this round's part."""
     marks = np.zeros(PART_LENGTH, np.float32)
-    marks[_compute_buckets(terms, int(shared["update_count"][0]) % PART_COUNT)] = 1
+    marks[_compute_buckets(terms, shared["update_count"].astype(np.uint32) % PART_COUNT)] = 1
     return marks
 
 
@@ -60,12 +62,14 @@ class KnownTerms:
 
     def __init__(self, shared: Tensors) -> None:
         # The newest part comes first.
-        self._parts: list[tuple[int, NDArray[np.bool_]]] = []
+        self._parts: list[int] = []
         if KNOWN_WORDS in shared:
             packed = np.bitwise_or.reduce(shared[KNOWN_WORDS].astype(np.int64))
-            bits = (packed[:, :, None] & _BIT_VALUES != 0).reshape(PART_COUNT, PART_LENGTH)
+            self._bits = bits = (packed[:, :, None] & _BIT_VALUES != 0).reshape(PART_COUNT, PART_LENGTH)
             parts = (int(shared["update_count"][0]) - 1 - np.arange(PART_COUNT)) % PART_COUNT
-            self._parts = [(part, bits[part]) for part in parts.tolist() if bits[part].any()]
+            self._parts = [part for part in parts.tolist() if bits[part].any()]
+            self._salts = np.array(self._parts, np.uint32)[:, None]
+            self._offsets = self._salts * PART_LENGTH
 
     @property
     def is_empty(self) -> bool:
@@ -74,11 +78,15 @@ class KnownTerms:
     @property
     def is_dense(self) -> bool:
         """Whether the notes have thousands of distinct words, as free prose does."""
-        return any(bits.mean() > _MAX_SPARSE_SHARE for _, bits in self._parts)
+        return any(self._bits[part].mean() > _MAX_SPARSE_SHARE for part in self._parts)
 
     def confirm_terms(self, terms: Hashes, part_count: int = PART_COUNT) -> NDArray[np.bool_]:
         """Return whether each of `terms` is in the newest `part_count` parts."""
-        is_confirmed = np.ones(terms.shape, bool)
-        for part, bits in self._parts[:part_count]:
-            is_confirmed &= bits[_compute_buckets(terms, part)]
-        return is_confirmed
+        return np.asarray(self.find_marks(terms, part_count).all(axis=0))
+
+    def find_marks(self, terms: Hashes, part_count: int = PART_COUNT) -> NDArray[np.bool_]:
+        """Return the bit of each of `terms` in each of those parts, along a new first axis."""
+        if not self._parts:
+            return np.ones((1, *terms.shape), bool)
+        buckets = _compute_buckets(terms.ravel(), self._salts[:part_count]) + self._offsets[:part_count]
+        return np.asarray(self._bits.take(buckets).reshape(len(buckets), *terms.shape))

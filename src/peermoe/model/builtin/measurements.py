@@ -361,8 +361,10 @@ class Measurements:
     def _iterate_by_note(self, values: Mapping[int, T]) -> Iterator[tuple[int, T]]:
         """Yield the row and the value of each occurrence of a cell whose index is in `values`."""
         if values:
-            positions = np.flatnonzero(np.isin(self._cell_indices, list(values)))
-            rows = np.searchsorted(self._offsets, positions, "right") - 1
+            is_selected = np.zeros(len(self._cells), bool)
+            is_selected[list(values)] = True
+            positions = is_selected.take(self._cell_indices).nonzero()[0]
+            rows = self._offsets.searchsorted(positions, "right") - 1
             for row, index in zip(rows.tolist(), self._cell_indices[positions].tolist(), strict=True):
                 yield row, values[index]
 

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermoe.model.builtin.features import HashRows, Indices, compute_offsets
 from peermoe.model.protocol import Vector
@@ -17,6 +18,7 @@ from peermoe.model.protocol import Vector
 # Beyond this, which takes five severely abnormal vital signs, the longest paths lose every other prefix.
 _MAX_COMBINATION_COUNT: Final = 8192
 _MIN_PROBABILITY: Final = 1e-30
+_ROUNDING_MARGIN: Final = 1e-3
 
 
 class VitalSignPaths(NamedTuple):
@@ -68,6 +70,23 @@ def _combine_prefixes(term_logits: Vector, spans: Sequence[range]) -> Vector:
     return total
 
 
+def _find_changeable_notes(
+    logits: Vector, labels: Indices, term_logits: Vector, paths: VitalSignPaths
+) -> NDArray[np.bool_]:
+    """Return whether any combination may put a more urgent label above a note's, in any of the models."""
+    rows, offsets = paths.rows.repeat(lengths := paths.terms.lengths), paths.terms.offsets
+    own_logits = term_logits[:, labels[rows], np.arange(len(rows))]
+    # What each label gains on the note's by the removal of a term and of the rest of its path.
+    gains = (own_logits[:, None] - term_logits).astype(np.float64)
+    sums = gains.cumsum(axis=2)
+    gains += sums.take(offsets[1:].repeat(lengths) - 1, axis=2) - sums
+    margins = logits - logits[:, np.arange(len(labels)), labels, None]
+    path_gains = np.maximum(np.maximum.reduceat(gains, offsets[:-1], axis=2), 0).astype(np.float32)
+    np.add.at(margins.transpose(1, 0, 2), paths.rows, path_gains.transpose(2, 0, 1))
+    is_more_urgent = np.arange(logits.shape[2]) < labels[:, None]
+    return np.asarray(((margins > -_ROUNDING_MARGIN) & is_more_urgent).any(axis=(0, 2)))
+
+
 def mix_components(
     components: Sequence[Component], paths: VitalSignPaths | None, acuity_count: int
 ) -> Vector:
@@ -78,14 +97,16 @@ def mix_components(
     if paths is None:
         return mixed
     term_logits = np.stack([c.term_logits for c in components if c.term_logits is not None])
-    spans, offsets = defaultdict[int, list[range]](list), paths.terms.offsets.tolist()
-    for index, row in enumerate(paths.rows.tolist()):
-        spans[row].append(range(*offsets[index : index + 2]))
+    note_logits, note_labels = np.log(np.maximum(probabilities, _MIN_PROBABILITY)), mixed.argmax(axis=1)
+    is_open = _find_changeable_notes(note_logits, note_labels, term_logits, paths) & (
+        note_labels < acuity_count
+    )
+    spans, offsets = defaultdict[int, list[range]](list), paths.terms.offsets
+    for index in is_open[paths.rows].nonzero()[0].tolist():
+        spans[int(paths.rows[index])].append(range(*offsets[index : index + 2]))
     for row, row_spans in spans.items():
-        if not 0 < (label_index := mixed[row].argmax()) < acuity_count:
-            continue
-        logits = np.log(np.maximum(probabilities[:, row, :, None], _MIN_PROBABILITY))
-        logits = logits + _combine_prefixes(term_logits, row_spans)
+        label_index = note_labels[row]
+        logits = note_logits[:, row, :, None] + _combine_prefixes(term_logits, row_spans)
         weights = np.exp(logits - logits.max(axis=1, keepdims=True))
         candidates = (shares * weights / weights.sum(axis=1, keepdims=True)).sum(axis=0)
         label_indices = candidates.argmax(axis=0)

@@ -16,7 +16,7 @@ from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.builtin.two_note_rule import select_terms
 from peermoe.model.protocol import Tensors, Vector
 
-BUCKET_COUNT: Final = 32768
+BUCKET_COUNT: Final = 1 << 15
 _ROUTED_NAME: Final = "routed_terms"
 TENSOR_NAMES: Final = (_ROUTED_NAME, "terms")
 OWN_TERMS: Final = "own_terms"
@@ -34,7 +34,7 @@ _ITERATION_COUNT: Final = 6
 def _create_design(name: str, terms: HashRows, routes: Indices, label_count: int) -> BlockDesign:
     columns = terms.get_buckets(BUCKET_COUNT)
     if name == _ROUTED_NAME:
-        columns = (columns + np.repeat(routes * _ROUTE_STRIDE, terms.lengths)) % BUCKET_COUNT
+        columns = (columns + (routes * _ROUTE_STRIDE).repeat(terms.lengths)) & BUCKET_COUNT - 1
     design = SparseDesign(columns, terms.offsets, BUCKET_COUNT)
     return BlockDesign([(design, get_label_basis(label_count)[:, :1])])
 
@@ -87,7 +87,11 @@ def apply_own_weights(
     terms: HashRows, routes: Indices, logits: Vector, weights: Tensors, own_terms: Vector
 ) -> Vector:
     """Add the weights of those of the network's untrained `terms` that the clinic has fitted."""
+    if len(terms.hashes) == len(routes) or len((terms := select_own_terms(terms, own_terms)).hashes) == len(
+        routes
+    ):
+        return logits
     bias = HashRows(np.zeros(len(routes), np.uint32), np.arange(len(routes) + 1))
     zeros = np.zeros_like(logits)
-    own_logits = apply_weights(select_own_terms(terms, own_terms), routes, zeros, weights)
+    own_logits = apply_weights(terms, routes, zeros, weights)
     return logits + (own_logits - apply_weights(bias, routes, zeros, weights))

@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
 from dataclasses import replace
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,7 @@ from peermoe.model.builtin.features import (
     HashRows,
     ParsedFeatures,
     combine_hashes,
+    find_members,
     hash_words,
 )
 from peermoe.model.builtin.known_words import KnownTerms, list_decisive_keys
@@ -33,6 +34,7 @@ _RECENT_PART_COUNT: Final = 3
 # Training notes seldom have a word more often. More of it would outweigh the topic's words.
 _MAX_GATE_OCCURRENCE_COUNT: Final = 2
 _MAX_PHRASE_DEVIATION: Final = 0.05
+_MAX_CACHED_STATEMENT_COUNT: Final = 4096
 _SENTENCE_PATTERN: Final = re.compile(r"(?:[^.;|?!]|\.(?=\d))+[.;|?!]*")
 
 
@@ -46,7 +48,7 @@ def select_marked_terms(
 ) -> Hashes:
     """Return the filter's keys for `repeated_terms`. `terms` adds the cells' to `features`."""
     words, stems = features.word_terms.T
-    is_subject = np.isin(stems, _hash_subject_stems(options))
+    is_subject = find_members(stems, _hash_subject_stems(options))
     bigrams = combine_hashes(stems[:-1], stems[1:])[is_subject[:-1] | is_subject[1:]]
     positions = np.arange(len(terms.hashes)) - terms.offsets[:-1].repeat(terms.lengths)
     cell_terms = terms.hashes[positions >= features.terms.lengths.repeat(terms.lengths)]
@@ -60,6 +62,14 @@ def select_marked_terms(
             features.report_keys[is_reported | options.reveal_single_note_terms],
         ]
     )
+
+
+class TermEvidence(NamedTuple):
+    # Upper bounds.
+    frequencies: Vector
+    # Whether all parts of the filter have the term.
+    is_marked: NDArray[np.bool_]
+    is_trained: NDArray[np.bool_]
 
 
 class TrainedTerms:
@@ -76,15 +86,27 @@ class TrainedTerms:
         self._options, self._estimate_frequencies = options, estimate_frequencies
         self.filter = KnownTerms(shared)
         self._zero_frequency, self._collision_frequency = zero_frequency, collision_frequency
+        # By the statement's `word_terms`. It is emptied when full.
+        self._trained_statements: dict[bytes, bool] = {}
 
-    def confirm_terms(self, terms: Hashes, min_frequency: float = 0) -> NDArray[np.bool_]:
-        """Return whether each term of a word or a stem is trained."""
-        frequencies = self._estimate_frequencies(terms)
-        is_frequent = frequencies > self._collision_frequency
-        is_marked = self.filter.confirm_terms(terms) | (
-            is_frequent & self.filter.confirm_terms(terms, _RECENT_PART_COUNT)
+    def _collect_evidence(self, terms: Hashes) -> TermEvidence:
+        frequencies, marks = self._estimate_frequencies(terms), self.filter.find_marks(terms)
+        is_marked = np.asarray(marks.all(axis=0))
+        is_recent = (frequencies > self._collision_frequency) & marks[:_RECENT_PART_COUNT].all(axis=0)
+        return TermEvidence(
+            frequencies, is_marked, (is_marked | is_recent) & (frequencies > self._zero_frequency)
         )
-        return is_marked & (frequencies > max(self._zero_frequency, min_frequency))
+
+    def get_evidence(self, features: ParsedFeatures) -> TermEvidence:
+        """Return that for `features.word_terms`, which most checks of a prediction read."""
+        if (evidence := features.evidence_cache.get(self)) is None:
+            features.evidence_cache.clear()
+            evidence = features.evidence_cache[self] = self._collect_evidence(features.word_terms)
+        return evidence
+
+    def confirm_terms(self, terms: Hashes) -> NDArray[np.bool_]:
+        """Return whether each term of a word or a stem is trained."""
+        return self._collect_evidence(terms).is_trained
 
     def confirm_decisive_terms(self, terms: Hashes) -> bool:
         """Whether all are trained: terms of cells, or those of a vital function's word and its bigrams."""
@@ -92,27 +114,32 @@ class TrainedTerms:
 
     def select_features(self, features: ParsedFeatures) -> ParsedFeatures:
         """Return `features` with only the trained terms, and only the trained words for the gate."""
-        sources, hashes = features.term_sources, features.terms.hashes
-        is_trained = (self.confirm_terms(sources) | (sources == 0)).all(axis=1)
-        is_trained &= self._estimate_frequencies(hashes) > self._zero_frequency
-        is_trained_word = self.confirm_terms(features.word_terms).all(axis=1) | (features.words.hashes == 0)
-        is_trained_word &= features.words.count_earlier_occurrences() < _MAX_GATE_OCCURRENCE_COUNT
+        hashes = features.terms.hashes
+        is_confirmed = self.get_evidence(features).is_trained | (features.words.hashes == 0)[:, None]
+        sources, is_bias = is_confirmed.take(features.term_sources), hashes == 0
+        is_trained = (
+            sources[:, 0] & sources[:, 1] & (self._estimate_frequencies(hashes) > self._zero_frequency)
+        )
+        is_trained_word = is_confirmed[:, 0] & is_confirmed[:, 1]
+        is_trained_word &= ~features.words.find_repetitions(_MAX_GATE_OCCURRENCE_COUNT)
         return replace(
             features,
-            terms=select_terms(features.terms, is_trained | (hashes == 0)),
+            terms=select_terms(features.terms, is_trained | is_bias),
             gate_words=select_terms(features.words, is_trained_word),
-            untrained_terms=select_terms(features.terms, ~is_trained | (hashes == 0)),
+            untrained_terms=select_terms(features.terms, ~is_trained | is_bias),
         )
 
-    def find_unreported_findings(self, features: Features) -> NDArray[np.bool_]:
+    def find_unreported_findings(self, features: ParsedFeatures) -> NDArray[np.bool_]:
         """Return whether each word plainly reports a finding that is trained only in uncertain denials."""
         keys = features.report_keys
-        is_reported = self.filter.confirm_terms(keys, _RECENT_PART_COUNT)
-        return np.asarray((keys != 0) & ~is_reported & self.confirm_terms(features.word_terms[:, 0]))
+        is_unreported = (keys != 0) & self.get_evidence(features).is_trained[:, 0]
+        is_unreported[is_unreported] = ~self.filter.confirm_terms(keys[is_unreported], _RECENT_PART_COUNT)
+        return np.asarray(is_unreported)
 
-    def find_dropped_words(self, features: Features) -> NDArray[np.bool_]:
+    def find_dropped_words(self, features: ParsedFeatures) -> NDArray[np.bool_]:
         """Return whether neither the term nor the stem of each word is trained."""
-        return np.asarray(~self.confirm_terms(features.word_terms).any(axis=1))
+        is_trained = self.get_evidence(features).is_trained
+        return np.asarray(~(is_trained[:, 0] | is_trained[:, 1]))
 
     def list_dropped_words(self, features: ParsedFeatures) -> dict[int, list[str]]:
         """Return each row's dropped words, but no denied ones."""
@@ -141,21 +168,29 @@ class TrainedTerms:
         start = 0
         for row, text in enumerate(features.texts):
             for indices in find_doubtful_statements(text.tokens, text.polarities):
-                positions = features.token_indices.searchsorted(start + np.array(indices))
-                words, stems = features.word_terms[positions].T
-                is_subject = np.isin(stems, _hash_subject_stems(self._options))
-                bigrams = combine_hashes(stems[:-1], stems[1:])[: len(stems) * self._options.bigrams]
-                is_marked = (is_subject[:-1] | is_subject[1:])[: len(bigrams)]
-                bound = min_frequency
-                if self.filter.is_empty and not self._is_fixed_phrase(words, bigrams):
-                    bound = max(collision_frequency, min_frequency)
-                if is_denied_function(text.tokens, text.polarities, indices) or not (
-                    self.confirm_terms(words, bound).all()
-                    and self.confirm_decisive_terms(np.append(words[is_subject], bigrams[is_marked]))
-                    and (self._estimate_frequencies(bigrams) > bound).all()
-                ):
+                positions = features.token_indices.searchsorted([start + index for index in indices])
+                terms = features.word_terms.take(positions, axis=0)
+                if (is_trained := self._trained_statements.get(key := terms.tobytes())) is None:
+                    if len(self._trained_statements) >= _MAX_CACHED_STATEMENT_COUNT:
+                        self._trained_statements.clear()
+                    is_trained = self._is_trained_statement(terms, min_frequency, collision_frequency)
+                    self._trained_statements[key] = is_trained
+                if not is_trained or is_denied_function(text.tokens, text.polarities, indices):
                     yield row, b" ".join(text.tokens[index] for index in indices).decode(errors="replace")
             start += len(text.tokens)
+
+    def _is_trained_statement(self, terms: Hashes, bound: float, collision_frequency: float) -> bool:
+        words, stems = terms.T
+        is_subject = find_members(stems, _hash_subject_stems(self._options))
+        bigrams = combine_hashes(stems[:-1], stems[1:])[: len(stems) * self._options.bigrams]
+        is_marked = (is_subject[:-1] | is_subject[1:])[: len(bigrams)]
+        if self.filter.is_empty and not self._is_fixed_phrase(words, bigrams):
+            bound = max(collision_frequency, bound)
+        return bool(
+            (self._estimate_frequencies(np.concatenate([words, bigrams])) > bound).all()
+            and self.confirm_terms(words).all()
+            and self.confirm_decisive_terms(np.concatenate([words[is_subject], bigrams[is_marked]]))
+        )
 
 
 def select_encoder_sentences(text: str, dropped_words: Sequence[str]) -> str:
