@@ -1,12 +1,14 @@
 """Finds numbers without a unit that two clinics would read differently."""
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 
 from peermoe.columns import Column
 from peermoe.columns.cells import insert_unit, parse_cell
 from peermoe.columns.mentions import MentionReader
 from peermoe.columns.quantities import identify_column, remove_separators
+from peermoe.text import normalise_text
 
 _MAX_TEXT_LENGTH = 100_000
 
@@ -39,25 +41,37 @@ def _read_mention(name: str, unit: str, text: str) -> float | None:
 
 
 def _has_other_meaning(
-    name: str, unit: str, expected_unit: str | None, note: str | Mapping[str, object]
+    name: str, unit: str, expected_unit: str | None, values: Mapping[str, Iterable[object]]
 ) -> bool:
     """Without `expected_unit`, any other usual unit counts in which a number is plausible."""
     quantity = identify_column(name).quantity
     usual_units = set(quantity.implicit_units or [quantity.base_unit]) if quantity else set()
     other_units = {expected_unit} if expected_unit is not None else usual_units - {unit}
-    for key, value in note.items() if isinstance(note, Mapping) else [("", note)]:
+
+    def is_ambiguous_cell(number: str) -> bool:
+        return insert_unit(name, number, "unit") != number and (
+            expected_unit is not None
+            or not quantity
+            or any(parse_cell(Column(name, "number", u), number).value is not None for u in other_units)
+        )
+
+    def is_ambiguous_text(text: str) -> bool:
+        return _create_mention_reader(name, unit).has_label(normalise_text(text[:_MAX_TEXT_LENGTH])) and any(
+            (expected_unit is not None or value is not None) and value != _read_mention(name, unit, text)
+            for value in (_read_mention(name, other, text) for other in other_units)
+        )
+
+    for key, items in values.items():
         if remove_separators(key) == remove_separators(name):
-            if insert_unit(name, number := str(value), "unit") != number and (
-                expected_unit is not None
-                or not quantity
-                or any(parse_cell(Column(name, "number", u), number).value is not None for u in other_units)
-            ):
+            if any(map(is_ambiguous_cell, set(map(str, items)))):
                 return True
-        elif quantity and isinstance(value, str):
-            for other_value in (_read_mention(name, other, value) for other in other_units):
-                is_possible = expected_unit is not None or other_value is not None
-                if is_possible and other_value != _read_mention(name, unit, value):
-                    return True
+        # In a text, the numbers of any other quantity are in its base unit.
+        elif (
+            quantity
+            and quantity.is_ambiguous
+            and any(map(is_ambiguous_text, {i for i in items if isinstance(i, str)}))
+        ):
+            return True
     return False
 
 
@@ -65,8 +79,9 @@ def find_unit_conflict(
     notes: Sequence[str | Mapping[str, object]], units: Mapping[str, str], expected_units: Mapping[str, str]
 ) -> str | None:
     """Return a column in which `notes` may mean something else under `units` than under `expected_units`."""
-    for name, unit in units.items():
-        expected_unit = expected_units.get(name)
-        if unit != expected_unit and any(_has_other_meaning(name, unit, expected_unit, n) for n in notes):
-            return name
-    return None
+    names = [name for name, unit in units.items() if unit != expected_units.get(name)]
+    values = defaultdict[str, list[object]](list)
+    for note in notes if names else ():
+        for key, value in note.items() if isinstance(note, Mapping) else [("", note)]:
+            values[key].append(value)
+    return next((n for n in names if _has_other_meaning(n, units[n], expected_units.get(n), values)), None)

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 from typing import Final
 
@@ -79,15 +80,20 @@ class EncounterTable:
             (item for key, item in index.resources.items() if _is_current_encounter(index, key, item)),
             key=lambda item: (item.time.start, item.key),
         )
-        self.notices = _describe_unused_resources(files, index, locations)
 
         def locate_resource(key: str) -> str:
             return "{}, row {}".format(*locations[key])
 
         children: dict[str, list[Resource]] = {}
-        for resource in index.resources.values():
-            for key in index.list_encounters(resource) if resource.values else ():
+        orphan_counts = Counter[Path]()
+        for resource in filter(attrgetter("values"), index.resources.values()):
+            for key in (encounter_keys := index.list_encounters(resource) if resource.encounters else set()):
                 children.setdefault(key, []).append(resource)
+            if index.resources.keys().isdisjoint(encounter_keys) and not resource.key.startswith(
+                ("Encounter/", "Patient/")
+            ):
+                orphan_counts[locations[resource.key][0]] += 1
+        self.notices = _describe_unused_resources(files, orphan_counts)
         content, unused = self._format_table(index, encounters, children, report_progress)
         try:
             self.notes = parse_notes(self.path, content, self._labels, self._note_format, on_progress)
@@ -180,7 +186,8 @@ def _describe_unordered_files(files: Mapping[Path, ResourceFile], order: FileOrd
         for resource in file.resources:
             older_path, older = versions.get(resource.key, (path, resource))
             if (
-                older_path != path
+                older is not resource
+                and older_path != path
                 and older.values != resource.values
                 and not has_known_order(older, resource)
             ):
@@ -200,7 +207,7 @@ def _is_current_encounter(index: ResourceIndex, key: str, resource: Resource) ->
 
 
 def _describe_unused_resources(
-    files: Mapping[Path, ResourceFile], index: ResourceIndex, locations: Mapping[str, tuple[Path, int]]
+    files: Mapping[Path, ResourceFile], orphan_counts: Mapping[Path, int]
 ) -> list[str]:
     notices = [
         f"{path} is not used, because none of its resources is a source of a column"
@@ -210,13 +217,6 @@ def _describe_unused_resources(
             for item in file.resources
         )
     ]
-    orphan_counts = Counter(
-        locations[key][0]
-        for key, resource in index.resources.items()
-        if resource.values
-        and not key.startswith(("Encounter/", "Patient/"))
-        and index.resources.keys().isdisjoint(index.list_encounters(resource))
-    )
     return notices + [
         f"{path}: {count} resources are not used, because no file has their Encounter"
         for path, count in orphan_counts.items()

@@ -4,6 +4,8 @@ import re
 from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
+from msgspec.structs import replace
+
 from peermoe.data.fhir.resources import RELATED_SOURCE, Resource
 from peermoe.data.fhir.times import Interval
 from peermoe.data.fhir.values import UNREADABLE_ATTACHMENT, Value
@@ -33,12 +35,13 @@ def _select_version(versions: list[_Version]) -> Resource:
     if withdrawn := [resource for resource in resources if resource.is_withdrawn]:
         return withdrawn[0]
     times = {item.time for item in resources}
-    return resources[0]._replace(
+    return replace(
+        resources[0],
         time=times.pop() if len(times) == 1 else Interval(),
         issued_at=resources[0].issued_at if len({item.issued_at for item in resources}) == 1 else None,
         start=min(filter(None, (item.start for item in resources)), default=""),
         **{
-            name: tuple(sorted({entry for item in resources for entry in getattr(item, name)}))  # type: ignore[arg-type]
+            name: tuple(sorted({entry for item in resources for entry in getattr(item, name)}))
             for name in ("aliases", "subjects", "encounters", "relations", "values")
         },
     )
@@ -65,8 +68,9 @@ class ResourceIndex:
         # The key is empty for an alias of several resources.
         self._keys: dict[str, str] = {}
         for key, items in by_key.items():
-            for alias in (alias for _, resource in items for alias in resource.aliases):
-                self._keys[alias] = key if self._keys.get(alias, key) == key else ""
+            for _, resource in items:
+                for alias in resource.aliases:
+                    self._keys[alias] = key if self._keys.get(alias, key) == key else ""
         self._apply_relations()
 
     def resolve_reference(self, reference: str, resource_type: str) -> str:
@@ -76,22 +80,25 @@ class ResourceIndex:
 
     def list_encounters(self, resource: Resource) -> set[str]:
         """Return the keys of its encounters, also of those that are not in the index."""
-        references = (self.resolve_reference(item, "Encounter") for item in resource.encounters)
-        return {key for key in references if key.startswith("Encounter/")}
+        return {
+            key
+            for item in resource.encounters
+            if (key := self.resolve_reference(item, "Encounter")).startswith("Encounter/")
+        }
 
     def list_subjects(self, resource: Resource) -> list[str]:
         return [self.resolve_reference(item, "Patient") for item in resource.subjects]
 
     def has_other_subject(self, resource: Resource, subjects: Sequence[str]) -> bool:
         """References of different forms, such as a key and an unknown identifier, prove nothing."""
-        aliases = [
-            alias for key in subjects if key in self.resources for alias in self.resources[key].aliases
-        ]
-        return any(
-            own != other and _get_namespace(own) == _get_namespace(other)
-            for own in self.list_subjects(resource)
-            for other in (*subjects, *aliases)
-        )
+        others = list(subjects)
+        for key in filter(self.resources.__contains__, subjects):
+            others += self.resources[key].aliases
+        for own in self.list_subjects(resource):
+            for other in others:
+                if own != other and _get_namespace(own) == _get_namespace(other):
+                    return True
+        return False
 
     def _list_targets(self, document: Resource, *codes: str) -> list[str]:
         targets = (
@@ -113,7 +120,7 @@ class ResourceIndex:
             for name in (sources if source == RELATED_SOURCE and sources else [source])
         )
         encounters = document.encounters or tuple(key for target in targets for key in target.encounters)
-        return document._replace(values=tuple(values), encounters=tuple(dict.fromkeys(encounters)))
+        return replace(document, values=tuple(values), encounters=tuple(dict.fromkeys(encounters)))
 
     def _apply_relations(self) -> None:
         resources = self.resources
@@ -129,9 +136,9 @@ class ResourceIndex:
             values = [item for item in document.values if item[0] != RELATED_SOURCE]
             if not all(target in resources for target in self._list_targets(document, "appends")):
                 values += [(source, Value("", problem=MISSING_DOCUMENT)) for source, _ in values]
-            resources[key] = document._replace(values=tuple(values))
+            resources[key] = replace(document, values=tuple(values))
         for key in unused:
-            resources[key] = resources[key]._replace(values=())
+            resources[key] = replace(resources[key], values=())
 
     def _find_unused_documents(self, document: Resource) -> Iterable[str]:
         """Yield the documents that `document` replaces, and the unreadable one of two formats of a text."""

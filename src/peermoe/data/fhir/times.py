@@ -4,7 +4,9 @@ import math
 import re
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
-from typing import Final, NamedTuple
+from typing import Final
+
+import msgspec
 
 _MAX_ZONE_OFFSET_S: Final = 14 * 3600
 _DATE_PATTERN: Final = re.compile(r"(\d{4})(?:-(\d\d))?(?:-(\d\d))?")
@@ -13,7 +15,7 @@ _LEAP_SECOND_PATTERN: Final = re.compile(r"(?<=T\d\d:\d\d:)60")
 _MIN_AGE_YEARS: Final = 2
 
 
-class Interval(NamedTuple):
+class Interval(msgspec.Struct, frozen=True, order=True, gc=False):
     """In Unix time. Without `has_zone`, the bounds are local times. The default is an unknown time."""
 
     start: float = -math.inf
@@ -24,7 +26,8 @@ class Interval(NamedTuple):
 def _parse_bounds(text: str) -> tuple[datetime, datetime]:
     """Raises ValueError or OverflowError."""
     if not (match := _DATE_PATTERN.fullmatch(text)):
-        return (time := datetime.fromisoformat(_LEAP_SECOND_PATTERN.sub("59", text))), time
+        time = datetime.fromisoformat(_LEAP_SECOND_PATTERN.sub("59", text) if ":60" in text else text)
+        return time, time
     year, month, day = match.groups()
     start = datetime.fromisoformat(f"{year}-{month or '01'}-{day or '01'}")
     end = start + timedelta(1) if day else (start + timedelta(31 if month else 366)).replace(day=1)
@@ -34,17 +37,19 @@ def _parse_bounds(text: str) -> tuple[datetime, datetime]:
 def parse_interval(text: str) -> Interval:
     """Raises ValueError or OverflowError."""
     start, end = _parse_bounds(text)
-    zone = start.tzinfo or UTC
-    return Interval(
-        start.replace(tzinfo=zone).timestamp(), end.replace(tzinfo=zone).timestamp(), bool(start.tzinfo)
-    )
+    if start.tzinfo:
+        return Interval(time := start.timestamp(), time)
+    return Interval(start.replace(tzinfo=UTC).timestamp(), end.replace(tzinfo=UTC).timestamp(), False)
 
 
 def find_extreme_indices(intervals: Sequence[Interval], is_latest: bool = False) -> list[int]:
     """Return the index of each interval that may be the earliest, or with `is_latest` the latest."""
+    if len(intervals) < 2:
+        return [0] * len(intervals)
     offset_s = _MAX_ZONE_OFFSET_S * any(item.has_zone for item in intervals)
     bounds = [
-        (start, end) if has_zone else (start - offset_s, end + offset_s) for start, end, has_zone in intervals
+        (item.start, item.end) if item.has_zone else (item.start - offset_s, item.end + offset_s)
+        for item in intervals
     ]
     bounds = [(-end, -start) for start, end in bounds] if is_latest else bounds
     limit = min((end for _, end in bounds), default=0)

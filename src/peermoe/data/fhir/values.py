@@ -1,9 +1,10 @@
 """Formats FHIR's data types as cells. A value that cannot be formatted has a `problem` instead."""
 
 import base64
+import functools
 import re
 from collections.abc import Iterable, Iterator, Set
-from typing import Any, Final, NamedTuple
+from typing import Any, Final
 
 import msgspec
 
@@ -39,7 +40,7 @@ _DECLINED_PATTERN: Final = re.compile(r"(?:(?:patient|pt|parent) )?(?:refused|de
 _RESULT_ELEMENTS: Final = ("interpretation", "note", "component", "hasMember", "derivedFrom")
 
 
-class Value(NamedTuple):
+class Value(msgspec.Struct, frozen=True, order=True, gc=False):
     text: str
     codes: tuple[str, ...] = ()
     # Why it cannot be used.
@@ -50,7 +51,7 @@ _ABSENT: Final = Value("", problem=ABSENT_VALUE)
 _UNREADABLE: Final = Value("", problem=UNREADABLE_VALUE)
 
 
-class _Element(msgspec.Struct, rename="camel"):
+class _Element(msgspec.Struct, rename="camel", gc=False):
     pass
 
 
@@ -97,23 +98,25 @@ class _Attachment(_Element):
 def select_elements(element: Any, path: str) -> list[Any]:
     """Follow a dotted path through objects and lists."""
     name, _, rest = path.partition(".")
-    if not isinstance(element, dict) or (child := element.get(name)) is None:
+    if type(element) is not dict or (child := element.get(name)) is None:
         return []
-    children = child if isinstance(child, list) else [child]
+    children = child if type(child) is list else [child]
     return [item for child in children for item in select_elements(child, rest)] if rest else children
 
 
 def has_modifier(content: Any, path: str = "") -> bool:
     """Whether `content`, or an element along `path`, has a modifier."""
-    name, _, rest = path.partition(".")
-    if isinstance(content, dict) and (content.get("modifierExtension") or content.get("implicitRules")):
+    if type(content) is dict and (content.get("modifierExtension") or content.get("implicitRules")):
         return True
+    name, _, rest = path.partition(".")
     return bool(name) and any(has_modifier(child, rest) for child in select_elements(content, name))
 
 
 def join_texts(texts: Iterable[str]) -> str:
     """Join normalised texts as sentences, so that a denial in one does not extend to the next."""
-    *others, last = list(dict.fromkeys(filter(None, texts))) or [""]
+    *others, last = dict.fromkeys(filter(None, texts)) or [""]
+    if not others:
+        return last
     return " ".join([*(t if t.endswith((".", "?", "!")) else f"{t.rstrip(',;: ')}." for t in others), last])
 
 
@@ -201,15 +204,25 @@ def decode_document(content: Any) -> Value:
         return Value("", problem=UNKNOWN_MODIFIER)
     texts: dict[tuple[str, ...], str] = {}
     for _, text in sorted(("plain" not in item.content_type, _decode_attachment(item)) for item in readable):
-        texts.setdefault(tuple(re.findall(r"\w+", text.casefold())), text)
+        texts.setdefault(tuple(re.findall(r"\w+", text.casefold())) if readable[1:] else (), text)
     if text := join_texts(texts.values()):
         return Value(text)
     return _ABSENT if readable and readable == attachments else Value("", problem=UNREADABLE_ATTACHMENT)
 
 
 def _match_sources(resource_type: str, concept: _Concept, sources: Set[str]) -> list[str]:
-    names = (name for coding in concept.coding for name in (coding.code, f"{coding.system}|{coding.code}"))
-    return [source for name in names if (source := f"{resource_type}:{name}") in sources]
+    return [
+        source
+        for coding in concept.coding
+        for source in (f"{resource_type}:{coding.code}", f"{resource_type}:{coding.system}|{coding.code}")
+        if source in sources
+    ]
+
+
+@functools.lru_cache(maxsize=16)
+def _list_paths(resource_type: str, sources: frozenset[str]) -> list[tuple[str, str]]:
+    prefix = f"{resource_type}."
+    return [(source, source.removeprefix(prefix)) for source in sorted(sources) if source.startswith(prefix)]
 
 
 def extract_values(content: Any, resource_type: str, sources: Set[str]) -> Iterator[tuple[str, Value]]:
@@ -224,9 +237,8 @@ def extract_values(content: Any, resource_type: str, sources: Set[str]) -> Itera
         for source in _match_sources(resource_type, concept, sources):
             yield source, decode_document(content)
     else:
-        for source in sorted(sources):
-            prefix, _, path = source.partition(".")
-            if prefix == resource_type and (elements := select_elements(content, path)):
+        for source, path in _list_paths(resource_type, frozenset(sources)):
+            if elements := select_elements(content, path):
                 if has_modifier(content, path):
                     yield source, Value("", problem=UNKNOWN_MODIFIER)
                     continue

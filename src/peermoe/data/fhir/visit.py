@@ -4,6 +4,8 @@ from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import Final, NamedTuple
 
+import msgspec
+
 from peermoe.columns import Column
 from peermoe.columns.cells import DESTROYED_TEXT, count_abnormal_levels, is_missing, parse_cell
 from peermoe.columns.record import UNREADABLE_VALUE
@@ -39,7 +41,7 @@ class UnusedValue(NamedTuple):
     text: str = ""
 
 
-class _Reading(NamedTuple):
+class _Reading(msgspec.Struct, frozen=True, gc=False):
     resource: Resource
     text: str
     problem: str
@@ -58,7 +60,7 @@ class Visit:
         self.unused: list[UnusedValue] = []
         problems = {item.key: NO_ENCOUNTER for item in unlinked}
         problems |= {item.key: OTHER_SUBJECT for item in children if index.has_other_subject(item, subjects)}
-        starts = [(item.time, item.start) for item in children if item.start and item.key not in problems]
+        starts = ((item.time, item.start) for item in children if item.start and item.key not in problems)
         # `Encounter.period` is optional.
         self.start = encounter.start or min(starts, default=(None, ""))[1]
         patients = [index.resources[key] for key in dict.fromkeys(subjects) if key in index.resources]
@@ -71,7 +73,7 @@ class Visit:
 
     def _convert_value(self, source: str, value: Value, problem: str) -> Value:
         if source != BIRTH_DATE or value.problem:
-            return value._replace(problem=value.problem or problem)
+            return value if value.problem or not problem else Value(value.text, value.codes, problem)
         age = format_age(value.text, self.start)
         return Value(age, problem="" if age else UNREADABLE_VALUE)
 
@@ -93,7 +95,7 @@ class Visit:
         candidates += [item for item in readings if item.problem in (UNREADABLE_VALUE, UNKNOWN_MODIFIER)]
         indices = find_extreme_indices([item.resource.time for item in candidates], is_latest=True)
         latest = [candidates[index] for index in indices]
-        for get_time in map(attrgetter, ("resource.updated_at", "resource.issued_at")):
+        for get_time in map(attrgetter, ("resource.updated_at", "resource.issued_at") if latest[1:] else ()):
             times = list(map(get_time, latest))
             if len({item.resource.time for item in latest}) == 1 and None not in times:
                 latest = [item for item in latest if get_time(item) == max(times)]
@@ -113,7 +115,10 @@ class Visit:
             for resource, value in self._values.get(source, ()):
                 text = normalise_text(format_value(value))
                 items.append(_Reading(resource, text, value.problem or ("" if text else ABSENT_VALUE)))
-            items.sort(key=_get_sort_key)
+            if not items:
+                continue
+            if len(items) > 1:
+                items.sort(key=_get_sort_key)
             readings += items
             candidates = candidates or [item for item in items if not item.problem]
         return readings, candidates
@@ -151,11 +156,13 @@ class Visit:
         used: Sequence[_Reading],
         unordered: Sequence[_Reading] = (),
     ) -> None:
+        if used == readings and not any(map(attrgetter("problem"), used)):
+            return
         used_texts, unordered_keys = (
             {item.text.casefold() for item in used},
             {r.resource.key for r in unordered},
         )
-        for resource, text, problem in readings:
+        for resource, text, problem in map(msgspec.structs.astuple, readings):
             if problem or text.casefold() not in used_texts:
                 reason = problem or (AMBIGUOUS_ORDER if resource.key in unordered_keys else OTHER_VALUE)
                 self.unused.append(UnusedValue(column.name, reason, resource.key, text))
