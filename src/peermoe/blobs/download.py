@@ -8,7 +8,7 @@ from functools import partial
 from typing import Final, NamedTuple, Protocol
 
 from peermoe.blobs.access import PUBLIC, is_expected_content
-from peermoe.blobs.messages import Fetch, Sources
+from peermoe.blobs.messages import Fetch, Priority, Sources
 from peermoe.blobs.store import compute_digest
 from peermoe.durations import OPERATION_TIMEOUT_S, AdaptiveTimeout
 from peermoe.errors import RefusalError
@@ -84,6 +84,11 @@ def list_sources(sources: Sources, own_name: str) -> list[Source]:
         *(Source(relay, Sources(relays[index + 1 :], sources.holders)) for index, relay in enumerate(relays)),
         *(Source(holder, _NO_UPSTREAM) for holder in sources.holders if holder.name != own_name),
     ]
+
+
+def get_relay_priority(priority: int) -> int:
+    """All of a relay's clinics wait for its download, so that gets a higher priority than their requests."""
+    return Priority.MERGE if priority < Priority.UPLOAD else priority - 1
 
 
 class Transfer:

@@ -10,7 +10,8 @@ from functools import partial
 import numpy as np
 
 from peermoe.blobs.access import PUBLIC, compute_access_key
-from peermoe.blobs.download import SMALL_BLOB_BYTES, Source, Transfer, list_sources
+from peermoe.blobs.download import SMALL_BLOB_BYTES, Source, Transfer, get_relay_priority, list_sources
+from peermoe.blobs.download_batch import MAX_BATCH_BYTES, BatchFlow, DownloadBatch, FetchBatch
 from peermoe.blobs.messages import Fetch, OfferedBlob, Priority, Sources
 from peermoe.blobs.offer import Offer as Offer
 from peermoe.blobs.offer import TransferFlow
@@ -40,7 +41,7 @@ class _ServedFlow(TransferFlow):
 
     def handle_priority_request(self, priority: int) -> None:
         super().handle_priority_request(priority)
-        self.transfer.add_sources((), _get_relay_priority(priority))
+        self.transfer.add_sources((), get_relay_priority(priority))
 
     def handle_end(self) -> None:
         super().handle_end()
@@ -64,6 +65,8 @@ class BlobExchange:
         self.read_local = read_local
         # Returns a public blob that is in memory. It is asked before `read_local`, and costs no task.
         self.find_cached: Callable[[str], bytes | memoryview | None] = lambda _: None
+        # Whether this node holds the blob with a digest for the network.
+        self.is_held: Callable[[str], bool] = lambda _: False
         # Whether the local blob with a digest is available only with its access key.
         self.is_restricted: Callable[[str], bool] = lambda _: False
         # Reads only copies that every member may fetch, which can have the digest of a restricted blob.
@@ -79,6 +82,9 @@ class BlobExchange:
         self._downloads: dict[_Key, Transfer] = {}
         # The downloads that have no local copy.
         self._remote_keys: set[_Key] = set()
+        # The downloads that are part of a batch, and the batches that have not started, by their route.
+        self._batches: dict[_Key, DownloadBatch] = {}
+        self._open_batches: dict[tuple[object, ...], DownloadBatch] = {}
         self._cache: dict[_Key, _CacheEntry] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
@@ -105,11 +111,34 @@ class BlobExchange:
             if not 0 <= size <= self.max_blob_bytes:
                 message = f"the size {size} is not between 0 and {self.max_blob_bytes} bytes"
                 raise RefusalError("blob_too_large", message)
-            transfer = self._downloads[key] = Transfer(digest, size, priority, None, access_key)
-            # The first callback, so that any other may start the same transfer again.
-            transfer.add_done_callback(self._finish_transfer)
+            transfer = self._create_transfer(key, priority)
             self._tasks.start_task(self._run_transfer(transfer, retry_s))
+        elif batch := self._batches.get(key):
+            batch.raise_priority(priority)
         transfer.add_sources(sources, priority)
+        return transfer
+
+    def start_batched_transfer(
+        self, digest: str, size: int, sources: Sequence[Source], priority: int
+    ) -> Transfer:
+        """Like `start_transfer`, but the small blobs of one iteration of the loop share a request.
+
+        `sources` starts with this node's relay. What a batch does not deliver is downloaded alone.
+        """
+        key = (digest, size, PUBLIC)
+        is_known = key in self._downloads or key in self._cache or self.is_held(digest)
+        if is_known or size > min(SMALL_BLOB_BYTES, self.max_blob_bytes):
+            return self.start_transfer(digest, size, sources, priority)
+        routes = [sources[0], *(source for source in sources[1:2] if source.is_backup_relay)]
+        group = (priority, *(route.node for route in routes))
+        if (batch := self._open_batches.get(group)) is None or not batch.has_space(size):
+            batch = self._open_batches[group] = DownloadBatch(priority, self._release_transfer)
+            self._tasks.start_task(self._run_batch(batch))
+        transfer = self._create_transfer(key, priority)
+        transfer.add_sources(sources, priority)
+        batch.add_transfer(transfer, routes)
+        self._batches[key] = batch
+        self._remote_keys.add(key)
         return transfer
 
     async def fetch_blob(
@@ -146,11 +175,15 @@ class BlobExchange:
     def raise_priority(self, digest: str, size: int, priority: int) -> None:
         if transfer := self._downloads.get((digest, size, PUBLIC)):
             transfer.add_sources((), priority)
+            if batch := self._batches.get(transfer.key):
+                batch.raise_priority(priority)
 
     def redirect_transfer(self, digest: str, size: int, sources: Sequence[Source]) -> None:
         """Continue an incomplete download from the first of `sources`."""
         if transfer := self._downloads.get((digest, size, PUBLIC)):
             transfer.switch_sources(sources)
+            if batch := self._batches.get(transfer.key):
+                batch.release_transfers()
 
     def cache_transfer(self, transfer: Transfer) -> None:
         """Keep a complete blob in memory for the peers that are about to ask for it."""
@@ -185,7 +218,7 @@ class BlobExchange:
             raise RefusalError(
                 "busy", f"all {limit} upload slots of {self.endpoint.identity.name} are in use"
             )
-        priority = _get_relay_priority(request.priority)
+        priority = get_relay_priority(request.priority)
         transfer = self._find_complete(key, priority) or self.start_transfer(
             request.digest,
             request.size,
@@ -201,6 +234,33 @@ class BlobExchange:
             flow.release_slot = partial(self._release_slot, connection)
             self.peak_slot_count = max(self.peak_slot_count, len(self._slots))
         return flow
+
+    def serve_batch(self, request: FetchBatch) -> BulkData:
+        if (size := sum(item.size for item in request.items)) > MAX_BATCH_BYTES:
+            raise RefusalError("bad_request", f"the batch has {size} bytes, over {MAX_BATCH_BYTES}")
+        priority, name = get_relay_priority(request.priority), self.endpoint.identity.name
+        transfers = [
+            self._find_complete((item.digest, item.size, PUBLIC), priority)
+            or self.start_transfer(item.digest, item.size, list_sources(item.upstream, name), priority)
+            for item in request.items
+        ]
+        return BatchFlow(transfers, request.priority)
+
+    def _create_transfer(self, key: _Key, priority: int) -> Transfer:
+        digest, size, access_key = key
+        transfer = self._downloads[key] = Transfer(digest, size, priority, None, access_key)
+        # The first callback, so that any other may start the same transfer again.
+        transfer.add_done_callback(self._finish_transfer)
+        return transfer
+
+    async def _run_batch(self, batch: DownloadBatch) -> None:
+        self._open_batches.clear()
+        await batch.download(self.endpoint, self._hedge_timeouts[batch.priority >= Priority.REPAIR])
+
+    def _release_transfer(self, transfer: Transfer) -> None:
+        del self._batches[transfer.key]
+        self._remote_keys.discard(transfer.key)
+        self._tasks.start_task(self._run_transfer(transfer, 0.0))
 
     def _release_slot(self, connection: Connection) -> None:
         self._slots[connection] -= 1
@@ -277,11 +337,7 @@ class BlobExchange:
 
     def _finish_transfer(self, transfer: Transfer) -> None:
         del self._downloads[transfer.key]
+        self._batches.pop(transfer.key, None)
         self._remote_keys.discard(transfer.key)
         if transfer.is_verified:
             self.cache_transfer(transfer)
-
-
-def _get_relay_priority(priority: int) -> int:
-    """All of a relay's clinics wait for its download, so that gets a higher priority than their requests."""
-    return Priority.MERGE if priority < Priority.UPLOAD else priority - 1

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from peermoe.blobs.disk_limit import check_disk_limit
+from peermoe.blobs.download_batch import FetchBatch
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.mask_sums import MaskSums
 from peermoe.blobs.messages import Fetch, Reduce, Store, SumSeeds
@@ -64,7 +65,7 @@ from peermoe.transport.limiter import ByteLimiter
 
 logger = logging.getLogger(__name__)
 
-_PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | Store | Reduce | SumSeeds)
+_PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | FetchBatch | Store | Reduce | SumSeeds)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     Fetch
     | Store
@@ -181,7 +182,7 @@ class ClinicNode:
             cache_bytes=max(cached_count * layout.expert.file_size, _MIN_CACHE_BYTES),
             slot_count=config.upload_slots,
         )
-        exchange.read_public = self._read_public_blob
+        exchange.read_public, exchange.is_held = self._read_public_blob, lambda digest: digest in store.sizes
         witness = environment.network.load_identity(config.witness) if config.witness else None
         witness_name, self._witness_key = (witness.name, witness.key) if witness else (None, "")
         link = CoordinatorLink(self._dialer, config.coordinator_addresses, bool(genesis.model.privacy))
@@ -478,6 +479,8 @@ class _PeerHandler:
             raise RefusalError("forbidden", f"{connection.identity.name} may only deliver its last copies")
         if isinstance(request, Fetch):
             return node.context.exchange.serve_fetch(connection, request)
+        if isinstance(request, FetchBatch):
+            return node.context.exchange.serve_batch(request)
         if isinstance(request, Store):
             return node.holder.serve_store(connection, request)
         if isinstance(request, SumSeeds):

@@ -74,10 +74,13 @@ class Downloader:
         sources = self.list_head_sources(update.head)
         # No expert trains without the shared parts, so they must not queue behind a package.
         priority = Priority.MERGE if update.head.expert == SHARED else update.priority
+        # A relay passes each blob on while it arrives, and may bypass its upstream.
+        is_batched = self.relays.path and not self.relays.is_relay and sources
+        start = self._exchange.start_batched_transfer if is_batched else self._exchange.start_transfer
         return [
             held[digest]
             if digest in held and held[digest].is_verified
-            else self._exchange.start_transfer(digest, size, sources, priority)
+            else start(digest, size, sources, priority)
             for digest, size in update.list_blobs()
         ]
 
