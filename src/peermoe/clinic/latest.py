@@ -5,7 +5,6 @@ Training and relays read the installed versions. Clients and the coordinator lea
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Protocol
@@ -34,7 +33,7 @@ from peermoe.storage.cache import CacheDirectory
 from peermoe.storage.cached_record import encode_record
 
 # In periods of DEFERRAL_S. It bounds the age of the bundle that a crash leaves for `export --offline`.
-_MAX_STORED_AGE = 3
+_MAX_STORED_AGE = 12
 _MAX_RETRY_DELAY_S = 60.0
 _STORE_NICENESS = 10
 # A fit that takes over POLL_S starts once no version has arrived for this share of its duration. See
@@ -319,13 +318,17 @@ class LatestChannel:
     # The stored bundle
 
     async def _save_bundles(self) -> None:
-        """Write once the bundle has stopped changing, periodically while it has not, and at exit."""
+        """Write once the bundle has stopped changing between rounds, otherwise periodically, and at exit."""
         try:
-            for period in itertools.count(1):
+            age = 0
+            while True:
                 bundle = self.bundle
                 await asyncio.sleep(DEFERRAL_S)
-                is_due = bundle is self.bundle or period % _MAX_STORED_AGE == 0
-                if is_due and (self._weights.unsaved_experts or self.bundle is not self._saved_bundle):
+                age = age + 1 if self._weights.unsaved_experts or self.bundle is not self._saved_bundle else 0
+                # The files of a whole model would delay the fsyncs of the round's contributions.
+                is_settled = bundle is self.bundle and not self._model.is_round_open
+                if age and (is_settled or age >= _MAX_STORED_AGE):
+                    age = 0
                     await self._save_in_background()
         except asyncio.CancelledError:
             self._save_bundle(self.bundle, self._describe_bundle())

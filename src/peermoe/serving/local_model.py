@@ -60,6 +60,8 @@ class LocalModel:
         self.has_urgent_report = False
         # Those whose merges the open round expects this clinic to serve.
         self.round_experts: Sequence[int] = ()
+        # Whether a round with such experts has not closed yet.
+        self.is_round_open = False
         self.changed = Signal()
         # Bytes of background downloads.
         self.refresh_bytes = 0
@@ -135,6 +137,7 @@ class LocalModel:
     def set_priorities(self, experts: Sequence[int], upcoming: Collection[int] = ()) -> None:
         """Download `experts` first and in this order. The next round will train `upcoming`."""
         self._store.cache.hot_experts, self.round_experts = frozenset(experts), experts
+        self.is_round_open = bool(experts)
         self._handle_event(events.RoundStarted(experts, upcoming))
 
     def list_unavailable_experts(self) -> list[int]:
@@ -149,6 +152,7 @@ class LocalModel:
 
     def report_when_current(self, round_number: int) -> None:
         """Tell the coordinator once every head that is known now is served."""
+        self.is_round_open = False
         self._handle_event(events.RoundClosed(round_number))
         self._flush_core()
 
