@@ -6,6 +6,7 @@ import random
 import pytest
 
 from peermoe.data.links import Link
+from peermoe.model.aggregation import MIN_TERM_COUNT
 from tests.deterministic.hourly_network import open_network
 
 ROUND_COUNT = 5
@@ -41,9 +42,11 @@ def test_each_expert_merges_on_the_side_that_has_its_head(seed, fault_delay_s):
         context = network.get_context()
         for result in network.find_result(context.state.round_number).lineages:
             if find_head_holders(context, result.lineage) <= minority:
-                pending = context.state.lineages[result.lineage].pending.values()
-                assert all(minority.isdisjoint(item.holders) for item in pending)
-                # A split before the round keeps the shared parts from that side's trainers.
+                pending = context.state.lineages[result.lineage].pending
+                authors = {key.split(":")[0] for key, item in pending.items() if minority & {*item.holders}}
+                # A split before the round keeps the shared parts from that side's trainers, so that the few
+                # who have them may be too few for a batch.
+                assert len(authors) < (MIN_TERM_COUNT if fault_delay_s is None else 1)
                 assert pending or fault_delay_s is None
             else:
                 assert result.merged_count == 7
