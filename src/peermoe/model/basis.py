@@ -18,6 +18,7 @@ _BLOCK_LENGTH: Final = 1 << 16
 _MIN_SLICED_RANK: Final = 256
 # A basis takes 5 bytes for each index of its axis, so each of the two caches has at most 20 MB.
 _MAX_SHORT_LENGTH, _MAX_LONG_LENGTH = 2048, 16384
+_MAX_RETAINED_MATRIX_BYTES: Final = 2 << 20
 
 
 class VersionTensors(dict[str, Matrix]):
@@ -67,11 +68,16 @@ class Basis:
         bits = np.unpackbits(np.frombuffer(content, np.uint8, offset=4 * run_count), count=length)
         self.signs = bits.view(np.int8) * np.int8(2) - np.int8(1)
         self.counts = count_group_sizes(length, rank)
+        self._matrix: Matrix | None = None
 
     def build_matrix(self) -> Matrix:
-        """Return the basis vectors as rows."""
-        is_member = self.groups == np.arange(self.rank, dtype=np.int32)[:, None]
-        return np.asarray(is_member * self.signs, np.float32)
+        """Return the basis vectors as rows, read-only. Each prediction reads those of its experts."""
+        if (matrix := self._matrix) is None:
+            is_member = self.groups == np.arange(self.rank, dtype=np.int32)[:, None]
+            matrix = np.asarray(is_member * self.signs, np.float32)
+            matrix.flags.writeable = False
+            self._matrix = matrix if matrix.nbytes <= _MAX_RETAINED_MATRIX_BYTES else None
+        return matrix
 
     def expand_coordinates(self, coordinates: Matrix) -> Matrix:
         self.add_coordinates(coordinates, matrix := np.zeros(self.shape, np.float32))
@@ -137,7 +143,8 @@ def create_basis(
     rank: int, column_count: int, seed: int, expert: int, name: str, generation: int = 0
 ) -> Matrix:
     """Return the `min(rank, column_count)` vectors of a basis along the columns, as rows."""
-    return get_basis((column_count,), 1, rank, seed, expert, name, generation).build_matrix()
+    # Not from the cache, whose matrices are read-only and stay in memory.
+    return Basis((column_count,), 1, rank, seed, expert, name, generation).build_matrix().copy()
 
 
 def project_matrix(matrix: Matrix | Factors, basis: Matrix) -> Matrix:

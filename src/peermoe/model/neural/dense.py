@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -17,6 +18,7 @@ from peermoe.model.builtin.solver import (
 )
 from peermoe.model.deltas import expand_change
 from peermoe.model.factors import Coordinates, FactoredMatrix
+from peermoe.model.neural.product_cache import ProductCache
 from peermoe.model.neural.products import compute_scales
 from peermoe.model.protocol import Change, Tensors, Vector
 
@@ -41,11 +43,15 @@ def _multiply_floats(inputs: Vector, hidden: Vector | FactoredMatrix) -> Vector:
     return np.hstack([inputs @ codes.astype(np.float32).T for codes in blocks]) * hidden.code_scale
 
 
-def _iterate_activations(inputs: Vector, hidden: Vector | FactoredMatrix) -> Iterator[tuple[slice, Vector]]:
+def _iterate_activations(
+    inputs: Vector, hidden: Vector | FactoredMatrix, cache: ProductCache | None
+) -> Iterator[tuple[slice, Vector]]:
     """Yield blocks of shape (notes, units). Each row of `inputs` must be divided by its `compute_scales`."""
     multiply_initial = factors = None
     if isinstance(hidden, FactoredMatrix):
         multiply_initial, factors = hidden.multiply_initial, hidden.decode_factors and hidden.decode_factors()
+    if multiply_initial and cache:
+        multiply_initial = partial(cache.multiply_inputs, multiply_initial)
     length = _BLOCK_LENGTH if multiply_initial else _FLOAT_BLOCK_LENGTH
     for rows in (slice(start, start + length) for start in range(0, len(inputs), length)):
         products = (
@@ -58,12 +64,15 @@ def _iterate_activations(inputs: Vector, hidden: Vector | FactoredMatrix) -> Ite
         yield rows, products
 
 
-def compute_dense_logits(inputs: Vector, weights: Tensors) -> Vector:
-    """Return logits of shape (labels, notes)."""
+def compute_dense_logits(inputs: Vector, weights: Tensors, cache: ProductCache | None = None) -> Vector:
+    """Return logits of shape (labels, notes). `cache` is only for training notes."""
     output, scales = weights["output"], compute_scales(inputs)
     logits = np.zeros((len(output), len(inputs)), np.float32)
     # The output of an expert that no merge has trained yet is zero.
-    for rows, activations in _iterate_activations(inputs / scales, weights["hidden"]) if output.any() else ():
+    is_trained = output[:, 0].any() or output.any()
+    for rows, activations in (
+        _iterate_activations(inputs / scales, weights["hidden"], cache) if is_trained else ()
+    ):
         logits[:, rows] = output @ activations.T
     return logits * (_get_scale(weights) * scales.T)
 
@@ -99,7 +108,7 @@ def _differentiate_logits(is_active: NDArray[np.bool_], output: Vector, basis: B
 
 
 def sum_activations(
-    inputs: Vector, weights: Tensors, basis: Basis | None = None
+    inputs: Vector, weights: Tensors, basis: Basis | None = None, cache: ProductCache | None = None
 ) -> tuple[Vector, NDArray[np.bool_]]:
     """Return the activations' sums in the groups of `basis`, and the active units. Each note has a column.
 
@@ -108,7 +117,7 @@ def sum_activations(
     unit_count, scales = len(weights["hidden"]), compute_scales(inputs)
     features = np.empty((len(inputs), basis.rank if basis else unit_count), np.float32)
     is_active = np.empty((unit_count, len(inputs)), bool)
-    for rows, block in _iterate_activations(inputs / scales, weights["hidden"]):
+    for rows, block in _iterate_activations(inputs / scales, weights["hidden"], cache):
         features[rows] = (basis.sum_groups(block) if basis else block) * scales[rows]
         is_active[:, rows] = (block > 0).T
     return features.T, is_active
@@ -123,6 +132,7 @@ def compute_dense_deltas(
     label_basis: Vector,
     prior: float,
     proximal: float,
+    cache: ProductCache | None = None,
 ) -> dict[str, Change]:
     """Solve a proximal step on the output layer, then take one gradient step on the hidden layer.
 
@@ -133,7 +143,7 @@ def compute_dense_deltas(
     scale, output = _get_scale(weights), weights["output"]
     hidden_basis, output_basis = bases.get("hidden"), bases.get("output")
     # Signed sums keep the inner products of the notes' activations on average, and so the precisions apply.
-    features, is_active = sum_activations(inputs, weights, output_basis)
+    features, is_active = sum_activations(inputs, weights, output_basis, cache)
     coordinates = output_basis.project_matrix(output) if output_basis else output
     # Prior and proximal term combine into one quadratic, centred on the decayed weights.
     decay = np.float32(prior / (3 * prior + proximal))

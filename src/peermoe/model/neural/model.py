@@ -40,6 +40,7 @@ class NeuralModel:
             self._digest = files.check_digest(options.encoder_digest)
             self._encoder = Encoder(files)
         self._cache_directory = cache_directory
+        self._multipliers = [partial(self._multiply_initial, expert) for expert in range(spec.expert_count)]
         self._has_shared_codes = options.shared_initial_codes
         self._dimension = spec.expert_shapes["hidden"][1]
 
@@ -72,7 +73,7 @@ class NeuralModel:
         """Return version 0 with `hidden` as a FactoredMatrix, which every method of the trainer accepts."""
         shapes, seed, dimension = self.spec.expert_shapes, self.spec.seed, self._dimension
         is_shifted = expert == GENERAL_EXPERT or self._has_shared_codes
-        multiply_initial = partial(self._multiply_initial, expert) if is_shifted else None
+        multiply_initial = self._multipliers[expert] if is_shifted else None
 
         def create_codes(start: int, stop: int) -> NDArray[np.int8]:
             shape = stop - start, dimension

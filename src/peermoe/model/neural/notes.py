@@ -19,6 +19,7 @@ from peermoe.model.builtin.two_note_rule import find_repeated_terms
 from peermoe.model.neural import gate
 from peermoe.model.neural.dense import compute_dense_logits
 from peermoe.model.neural.encoder import Embeddings
+from peermoe.model.neural.product_cache import ProductCache
 from peermoe.model.neural.products import round_inputs
 from peermoe.model.protocol import Tensors, Vector
 from peermoe.model.sampling import NoteSample
@@ -70,13 +71,14 @@ class DenseLogitCache:
     """A pass over an expert's weights is a round's main cost, so each embedding takes one per version."""
 
     def __init__(self) -> None:
+        self.products = ProductCache()
         self._shared: Tensors | None = None
         # By the identity of the owner.
         self._entries: dict[int, _DenseLogits] = {}
 
     def copy_cache(self) -> "DenseLogitCache":
         cache = DenseLogitCache()
-        cache._shared, cache._entries = self._shared, dict(self._entries)
+        cache.products, cache._shared, cache._entries = self.products, self._shared, dict(self._entries)
         return cache
 
     def get_logits(self, notes: "NeuralNotes", rows: Indices, shared: Tensors, weights: Tensors) -> Vector:
@@ -94,7 +96,9 @@ class DenseLogitCache:
         keys = notes.keys[rows]
         if len(missing := rows[cached.keys.searchsorted(keys) == cached.keys.searchsorted(keys, "right")]):
             keys, positions = np.unique(notes.keys[missing], return_index=True)
-            values = compute_dense_logits(notes.get_routed(shared).inputs[missing[positions]], weights)
+            values = compute_dense_logits(
+                notes.get_routed(shared).inputs[missing[positions]], weights, self.products
+            )
             # An expert that is never merged would otherwise collect the logits of every past sample.
             is_kept = np.isin(cached.keys, notes.keys) if len(cached.keys) > 2 * notes.count else slice(None)
             order = np.argsort(keys := np.append(cached.keys[is_kept], keys))

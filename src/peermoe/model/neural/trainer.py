@@ -109,6 +109,13 @@ class NeuralTrainer(BuiltinTrainer):
         assert isinstance(notes, NeuralNotes)
         yield from super().precompute_round(notes, round_number, shared, load_expert)
         rows, routed = np.append(*self._select_batch(notes, round_number, shared)), notes.get_routed(shared)
+        yield from self._logit_cache.products.replace_products(
+            [
+                (load_expert(expert)["hidden"], routed.inputs[part[positions]])
+                for part in (notes.select_personal_rows(self.batch_length), rows)
+                for _, expert, positions in _iterate_readers(routed.routes[part])
+            ]
+        )
         for _, expert, positions in _iterate_readers(routed.routes[rows]):
             for start in range(0, len(positions), _PRECOMPUTE_STEP_LENGTH):
                 step_rows = rows[positions[start : start + _PRECOMPUTE_STEP_LENGTH]]
@@ -270,6 +277,7 @@ class NeuralTrainer(BuiltinTrainer):
             _GENERAL_PROXIMAL / len(logits) ** 2
             if expert == GENERAL_EXPERT
             else _ROUTED_PROXIMAL * len(logits),
+            self._logit_cache.products,
         )
         # The next expert fits what this one leaves.
         batch.logits[:, positions] += (logits - initial_logits) * is_own[positions]

@@ -110,7 +110,7 @@ class LocalTraining:
         rates = dict.fromkeys(changes, 1.0) | dict.fromkeys((HEAD_WEIGHT, HEAD_BIAS), _HEAD_RATE)
         rates |= {name: _COORDINATE_RATE * (item.rank / item.shape[1]) ** 0.5 for name, item in bases.items()}
         matrices = {
-            name: bases[name].build_matrix()
+            name: bases[name].build_matrix().copy()
             if name in bases
             else np.eye(changes[name].shape[1], dtype=np.float32)
             for name in self._composer.encoder.matrix_names

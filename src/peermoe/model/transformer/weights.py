@@ -34,7 +34,7 @@ def read_change(tensor: Vector | FactoredMatrix) -> Vector | Factors:
     if tensor.decode_factors is None:
         return Factors(np.zeros((len(tensor), 0), np.float32), np.zeros((0, tensor.shape[1]), np.float32))
     factors = tensor.decode_factors()
-    return Factors(*(np.require(item, np.float32, "CW") for item in (factors.left, factors.right)))
+    return Factors(*(np.require(item, np.float32, ["C", "W"]) for item in (factors.left, factors.right)))
 
 
 def _add_change(parameter: Tensor | PackedMatrix, change: Vector | Factors) -> Any:
