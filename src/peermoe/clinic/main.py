@@ -14,7 +14,7 @@ from peermoe.clinic.api import ClinicApi
 from peermoe.clinic.key_rotation import KeyRotation, install_rotated_key, read_earlier_share_secrets
 from peermoe.clinic.model_storage import is_small_builtin_model
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.prediction_process import fork_prediction_process
+from peermoe.clinic.prediction_process import choose_node_niceness, fork_prediction_process
 from peermoe.clinic.state_owner import (
     StateOwner,
     check_pin_owner,
@@ -36,7 +36,6 @@ from peermoe.migrations.unowned_state import is_unowned_state
 from peermoe.runtime.loops import start_loop_thread
 from peermoe.runtime.process import run_node
 from peermoe.runtime.tasks import TaskOwner
-from peermoe.serving.prediction import NODE_NICENESS
 
 
 def _adopt_legacy_state(node: ClinicNode, owner: StateOwner, is_foreign: bool) -> None:
@@ -86,7 +85,7 @@ def run_clinic(config_path: Path, api_port: int | None = None) -> None:
             gc.set_threshold(10_000)
         # A thread inherits the niceness of its creator, so the API's threads keep the process's.
         api_loop = start_loop_thread("api")
-        os.nice(NODE_NICENESS)
+        os.nice(choose_node_niceness(genesis.model))
         migrate_clinic_state(config, genesis)
         is_legacy = not has_owner and is_unowned_state(config.state_directory)
         secrets = read_earlier_share_secrets(config.credentials)

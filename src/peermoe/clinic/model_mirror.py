@@ -6,7 +6,7 @@ instant, and neither ever answers with a version that the other has left or not 
 
 import contextlib
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from enum import IntEnum
 from functools import partial
@@ -59,11 +59,11 @@ def _get_expert_slot(expert: int) -> int:
 class ModelPublisher:
     """Mirrors the node's channels from its creation. Raises OSError."""
 
-    def __init__(self, node: ClinicNode) -> None:
+    def __init__(self, node: ClinicNode, on_switch: Callable[[], None]) -> None:
         context = node.context
         slot_bytes = max(context.packages.max_size, context.layout.max_file_size) + _EXTRA_SLOT_BYTES
         self.slots = create_slots(_get_expert_slot(node.spec.expert_count), slot_bytes)
-        self._node = node
+        self._node, self._on_switch = node, on_switch
         self._worker = context.environment.create_worker("mirror")
         self._staged_digests: dict[int, str] = {}
         node.latest.mirror = self
@@ -80,8 +80,11 @@ class ModelPublisher:
         """Write its packages. Until the switch, the clinic answers what needs a replaced, uncached one."""
         await self._worker.run_function(self._write_packages, bundle.versions)
 
-    def guard_switch(self, bundle: Bundle | None) -> contextlib.AbstractContextManager[None]:
-        return self.slots.replace_value(Slot.LATEST, _describe_bundle(bundle))
+    @contextlib.contextmanager
+    def guard_switch(self, bundle: Bundle | None) -> Iterator[None]:
+        with self.slots.replace_value(Slot.LATEST, _describe_bundle(bundle)):
+            yield
+        self._on_switch()
 
     def _write_packages(self, versions: Mapping[int, ServedVersion]) -> None:
         for expert, served in versions.items():
@@ -143,6 +146,14 @@ class MirroredModel:
 
         spec, is_inline = self._storage.genesis.model, self._storage.is_inline
         return Bundle(spec, Snapshot(load_version), self._trainer, personal, initial_experts, None, is_inline)
+
+    async def prepare_bundle(self) -> None:
+        """Load what every note reads of a new default bundle, for which its first request would wait."""
+        if self._approved.read_value() is False:
+            # A request reports the error.
+            with contextlib.suppress(RefusalError), redact_trainer_errors():
+                bundle = await self.select_bundle("latest", {})
+                bundle.predict_notes([""])
 
     def _import_personal(self, value: _BundleValue) -> _BundleValue:
         with redact_trainer_errors():

@@ -14,27 +14,38 @@ from peermoe.clinic import prediction_server
 from peermoe.clinic.model_mirror import ModelPublisher, Slot
 from peermoe.clinic.model_storage import ModelStorage, is_small_builtin_model
 from peermoe.clinic.node import ClinicNode
-from peermoe.clinic.prediction_server import INSTALLATION_ID, READY_MESSAGE, Settings
+from peermoe.clinic.prediction_server import (
+    ENCODER_MODELS,
+    INSTALLATION_ID,
+    READY_MESSAGE,
+    SWITCH_MESSAGE,
+    Settings,
+)
 from peermoe.config import ClinicConfig
 from peermoe.durations import HTTP_TIMEOUT_S, MAX_SLEEP_S, POLL_S
 from peermoe.http_api.server import HttpServer
 from peermoe.ledger.records import NetworkCreated
 from peermoe.model.builtin.spec import GENERAL_EXPERT
-from peermoe.model.neural import MODEL_NAME as NEURAL_MODEL
 from peermoe.model.protocol import SHARED, Model, ModelSpec
-from peermoe.runtime.child import Child, fork_child, spawn_child
+from peermoe.runtime.child import Child, fork_child, spawn_child, wait_for_message
 from peermoe.runtime.loops import run_on_loop
 from peermoe.runtime.process import configure_allocator
 from peermoe.runtime.shared_slots import SharedSlots
+from peermoe.serving.prediction import NODE_NICENESS
 
 logger = logging.getLogger(__name__)
 
 
 def has_prediction_process(config: ClinicConfig, spec: ModelSpec) -> bool:
-    is_default = spec.name == NEURAL_MODEL or is_small_builtin_model(config, spec)
+    is_default = spec.name in ENCODER_MODELS or is_small_builtin_model(config, spec)
     return config.role != "storage" and (
         is_default if config.prediction_process is None else config.prediction_process
     )
+
+
+def choose_node_niceness(spec: ModelSpec) -> int:
+    """An encoder needs most of a note's latency limit, so it gets 86% of a contended core instead of 75%."""
+    return NODE_NICENESS + 3 * (spec.name in ENCODER_MODELS)
 
 
 def fork_prediction_process(
@@ -42,12 +53,12 @@ def fork_prediction_process(
 ) -> tuple[Child | None, ModelStorage | None]:
     """Call this before the clinic has a thread, a lock or a port. The child sleeps until it is needed.
 
-    The neural model is loaded first, and returned, so that both processes share one encoder's memory.
+    A model with an encoder is loaded first, and returned, so that both processes share its memory.
     """
     if not has_prediction_process(config, genesis.model):
         return None, None
     configure_allocator()
-    if storage := ModelStorage(config, genesis) if genesis.model.name == NEURAL_MODEL else None:
+    if storage := ModelStorage(config, genesis) if genesis.model.name in ENCODER_MODELS else None:
         _preload_model(storage.definition)
     return fork_child(partial(prediction_server.run_server, storage=storage)), storage
 
@@ -55,8 +66,9 @@ def fork_prediction_process(
 def _preload_model(model: Model) -> None:
     """One prediction loads the encoder and the initial codes, and its misspelt word the spelling index."""
     trainer = model.create_trainer("")
-    shared, general = (model.create_initial_weights(expert) or {} for expert in (SHARED, GENERAL_EXPERT))
-    trainer.predict_batch(trainer.route_texts(["headahce"], shared), shared, {GENERAL_EXPERT: general})
+    shared, general = model.create_initial_weights(SHARED) or {}, model.create_initial_weights(GENERAL_EXPERT)
+    batch = trainer.route_texts(["headahce"], shared)
+    trainer.predict_batch(batch, shared, dict.fromkeys(batch.experts[0], general or {}))
 
 
 async def _spawn_server() -> Child:
@@ -70,6 +82,7 @@ class PredictionProcess:
         self._server = server
         self._slots: SharedSlots | None = None
         self._counts = 0, 0
+        self._ready_child: Child | None = None
         self._loop = asyncio.get_running_loop()
         self._is_needed = asyncio.Event()
         node.context.tasks.start_task(self._supervise_child(child))
@@ -88,6 +101,12 @@ class PredictionProcess:
         self._counts = (self._slots and self._slots.read_value(Slot.COUNTS)[1]) or self._counts
         return self._counts
 
+    def _announce_switch(self) -> None:
+        """A child that misses it loads the bundle at its next request."""
+        if self._ready_child and self._node.spec.name in ENCODER_MODELS:
+            with contextlib.suppress(OSError):
+                self._ready_child.control.send(SWITCH_MESSAGE, socket.MSG_DONTWAIT)
+
     async def _supervise_child(self, child: Child | None) -> None:
         try:
             await self._is_needed.wait()
@@ -96,7 +115,7 @@ class PredictionProcess:
                 child.kill_process()
             raise
         config, context, delay_s = self._node.config, self._node.context, POLL_S
-        publisher = ModelPublisher(self._node)
+        publisher = ModelPublisher(self._node, self._announce_switch)
         self._slots = slots = publisher.slots
         if bundle := self._node.latest.bundle:
             await publisher.stage_bundle(bundle)
@@ -123,12 +142,14 @@ class PredictionProcess:
             with contextlib.suppress(ConnectionError):
                 socket.send_fds(child.control, [message := b"%d" % slots.slot_count], descriptors)
                 while message:
-                    message, descriptors = await child.receive_message()
+                    message, descriptors = await wait_for_message(child.control)
                     if message == READY_MESSAGE:
+                        self._ready_child = child
                         await self._server.set_accepting(False)
                         logger.info("the prediction process %d answers the API", child.pid)
                     for descriptor in descriptors:
                         await self._server.serve_connection(socket.socket(fileno=descriptor))
         finally:
+            self._ready_child = None
             exit_code = child.kill_process()
         return exit_code

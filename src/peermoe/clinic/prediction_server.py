@@ -18,14 +18,17 @@ from peermoe.http_api.proxy import ApiProxy
 from peermoe.http_api.server import HttpServer
 from peermoe.http_api.tokens import TokenSet
 from peermoe.ledger.records import NetworkCreated
-from peermoe.runtime.child import ParentState, receive_message, run_as_child
+from peermoe.model import neural, transformer
+from peermoe.runtime.child import ParentState, receive_message, run_as_child, wait_for_message
 from peermoe.runtime.process import run_process
 from peermoe.runtime.shared_slots import SharedSlots, SlotReader
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.prediction import Predictor
 
+ENCODER_MODELS: Final = (neural.MODEL_NAME, transformer.MODEL_NAME)
 READY_MESSAGE: Final = b"ready"
+SWITCH_MESSAGE: Final = b"switch"
 _CONNECTION_MESSAGE: Final = b"connection"
 # It differs in a process that starts after peermoe has been reinstalled.
 INSTALLATION_ID: Final = os.stat(__file__).st_mtime_ns
@@ -51,7 +54,12 @@ def run_server(control: socket.socket, storage: ModelStorage | None = None) -> N
     listeners = [socket.socket(fileno=descriptor) for descriptor in descriptors[1:]]
 
     async def start_server(tasks: TaskOwner) -> None:
-        await _create_server(control, slots, settings, storage).start_serving(tasks, listeners=listeners)
+        model_storage = storage or ModelStorage(settings.config, settings.genesis)
+        model = MirroredModel(slots, model_storage, settings.config, settings.name)
+        await _create_server(control, slots, settings, model).start_serving(tasks, listeners=listeners)
+        if settings.genesis.model.name in ENCODER_MODELS:
+            await model.prepare_bundle()
+            tasks.start_task(_prepare_bundles(control, model))
         control.send(READY_MESSAGE)
 
     # The parent may have ended before this process was bound to it.
@@ -59,11 +67,15 @@ def run_server(control: socket.socket, storage: ModelStorage | None = None) -> N
         run_process(start_server)
 
 
+async def _prepare_bundles(control: socket.socket, model: MirroredModel) -> None:
+    while (await wait_for_message(control))[0]:
+        await model.prepare_bundle()
+
+
 def _create_server(
-    control: socket.socket, slots: SharedSlots, settings: Settings, storage: ModelStorage | None
+    control: socket.socket, slots: SharedSlots, settings: Settings, model: MirroredModel
 ) -> HttpServer:
     config, spec, parent = settings.config, settings.genesis.model, ParentState(settings.parent_pid)
-    model = MirroredModel(slots, storage or ModelStorage(config, settings.genesis), config, settings.name)
     proxy = ApiProxy(lambda pair_end: socket.send_fds(control, [_CONNECTION_MESSAGE], [pair_end.fileno()]))
     predictor = Predictor(HOST_ENVIRONMENT)
     prediction = PredictionApi(

@@ -27,15 +27,6 @@ class Child:
     # One end of a socket pair that keeps message boundaries.
     control: socket.socket
 
-    async def receive_message(self) -> tuple[bytes, list[int]]:
-        loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-        loop.add_reader(self.control.fileno(), is_readable.set)
-        try:
-            await is_readable.wait()
-        finally:
-            loop.remove_reader(self.control.fileno())
-        return receive_message(self.control)
-
     def kill_process(self) -> int:
         """Return the exit code."""
         os.kill(self.pid, signal.SIGKILL)
@@ -49,6 +40,17 @@ def receive_message(control: socket.socket) -> tuple[bytes, list[int]]:
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
     return message, descriptors
+
+
+async def wait_for_message(control: socket.socket) -> tuple[bytes, list[int]]:
+    """Like `receive_message`, without blocking the event loop."""
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(control.fileno(), is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(control.fileno())
+    return receive_message(control)
 
 
 @contextmanager

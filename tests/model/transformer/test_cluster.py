@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from tests.support.cluster import LocalCluster
-from tests.support.commands import PEERMOE
+from tests.support.commands import PEERMOE, wait_until
 
 pytestmark = pytest.mark.skipif(not importlib.util.find_spec("transformers"), reason="needs transformers")
 
@@ -34,6 +34,12 @@ def test_cluster_trains_the_default_encoder_and_exports(tmp_path):
         assert [entry["inclusion_rate"] for entry in cluster.wait_for_report()["rounds"]] == [1] * 8
         name, path = cluster.clinic_names[0], tmp_path / "model.safetensors"
         (served,) = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})["predictions"]
+
+        def predict_in_child():
+            answer = cluster.post_json(name, "/v1/predict", {"texts": [TEXT]})
+            return cluster.get_json(name, "/v1/status")["prediction_process_notes_total"] and answer
+
+        assert wait_until(predict_in_child)["predictions"][0]["experts"] == served["experts"]
         assert any(cluster.get_json(name, f"/v1/experts/{expert}")["version"] for expert in range(1, 64))
         path.write_bytes(cluster.send_request(name, "GET", "/v1/model?scope=personal").body)
     offline = json.loads(subprocess.check_output([*PEERMOE, "predict", "--model-file", path, TEXT]))

@@ -28,6 +28,8 @@ from peermoe.model.transformer.options import LAYER_PREFIX
 # of one batch repeat a shape, and the default of 1,024 entries takes 500 MB. They read these at first use.
 for _name in ("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "LRU_CACHE_CAPACITY"):
     os.environ.setdefault(_name, "64")
+# The tokenizer would start a thread for each core, after which the clinic could not fork.
+os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
 # A note is read in windows of this many tokens, and its features are the mean over all of them.
 _WINDOW_LENGTH: Final = 128

@@ -149,6 +149,7 @@ class TransformerTrainer(SamplingTrainer):
         self._uses_bfloat16 = (
             options.bfloat16 and has_bfloat16_instructions() and not composer.encoder.has_kernels
         )
+        self.has_short_training = composer.encoder.has_kernels
         self._activations = ActivationCache(composer.encoder, self._uses_bfloat16)
         self._features = FeatureCache(composer, self._activations, self._uses_bfloat16)
         # Whether the last personal fit used estimated features, which `precompute_round` replaces.
