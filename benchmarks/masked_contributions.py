@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from peermoe.blobs.coordinates import MAX_INTEGER_NORM, MIN_UNIT, choose_multipliers, round_vector
 from peermoe.masking.contribution import MaskedBlob, create_plaintext, mask_contribution, sum_masks
-from peermoe.masking.norms import compute_sketch, verify_norm
+from peermoe.masking.norms import compute_sketch, estimate_norms, verify_norm
 from peermoe.masking.primitives import KEY_BYTES, KeyPair
 from peermoe.masking.ring import RingVector, Shape
 from peermoe.masking.shares import create_seed_set, select_seeds
@@ -80,8 +80,9 @@ def measure_norm_check(trial_count: int, length: int) -> None:
         masked = mask_contribution(plaintext, [key_pair.public_key for key_pair in key_pairs], os.urandom)
         blob = MaskedBlob(masked.blob, shape)
         shares = [blob.decrypt_share(key_pair) for key_pair in key_pairs]
-        reports = [(create_seed_set(share), compute_sketch(blob, share)) for share in shares]
-        norms = [verify_norm(masked.norm / factor, plaintext.unit, reports) or 0.0 for factor in (1, 2.5)]
+        (estimate,) = estimate_norms([{create_seed_set(item): compute_sketch(blob, item) for item in shares}])
+        assert estimate is not None
+        norms = [verify_norm(masked.norm / factor, plaintext.unit, estimate) for factor in (1, 2.5)]
         ratios.append(np.array(norms) / masked.norm)
     honest, understated = np.array(ratios).T
     print(

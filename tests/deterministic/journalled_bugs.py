@@ -101,7 +101,7 @@ LAYOUT_BUGS = {
         "if not self.declared or self._index.missing:",
     ),
     "save-after-author-failure": SourceEdit(
-        f"{_CORE}.saves.SaveTracker._save_contribution", " or not member.is_live", ""
+        f"{_CORE}.saves.SaveTracker._choose_keepers", " or not member.is_live", ""
     ),
     "repair-assigns-duplicate-share": SourceEdit(
         f"{_CORE}.key_shares._list_recipients", "is_distinct = ", "is_distinct = True or "

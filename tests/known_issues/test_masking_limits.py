@@ -28,6 +28,7 @@ from tests.masking.test_contributions import (
     create_reports,
     create_values,
     mask_plaintext,
+    verify_reports,
 )
 from tests.masking.test_shared_parts import LAYOUT, MaskedRound
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -36,7 +37,7 @@ from tests.support.known_bugs import expect_known_bug, mark_known_bug
 def is_norm_accepted(plaintext, declared_norm, seed=0):
     _, blob = mask_plaintext(plaintext, seed=seed)
     try:
-        return norms.verify_norm(declared_norm, plaintext.unit, create_reports(blob, "ab")) is not None
+        return verify_reports(declared_norm, plaintext.unit, create_reports(blob, "ab")) is not None
     except RefusalError:
         return False
 
@@ -46,7 +47,8 @@ def test_sketches_and_a_blob_do_not_tell_a_right_guess_from_a_wrong_one():
     update, other = (create_values("dense", seed) / 2 for seed in range(2))
     scale_randomly(values := update.astype(np.float32), b"secret")
     _, blob = mask_plaintext(create_plaintext(values.astype(np.int16), BUFFERS, UNIT))
-    measured = norms._subtract_halves(*(sketch for _, sketch in create_reports(blob, "ab")))
+    first, second = (np.frombuffer(sketch, "<i2").reshape(2, -1) for _, sketch in create_reports(blob, "ab"))
+    measured = first[0] - second[1]
 
     def compute_correlation(guess):
         seed = compute_hash(norms._CONTEXT, blob.data)

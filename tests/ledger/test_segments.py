@@ -100,7 +100,8 @@ def test_segment_takes_under_47_bytes_a_contribution_and_passes_the_audit():
 
 def test_segment_keeps_equal_values_with_different_bytes():
     batch = Replication(Membership(("w",)), 1, "", [create_genesis_batch(GENESIS)]).append_batch(
-        compress_content(msgspec.msgpack.encode([0.0, -0.0, math.nan] * 20)), 61
+        compress_content(msgspec.msgpack.encode([{"norm": value} for value in (0.0, -0.0, math.nan) * 20])),
+        61,
     )
     assert decode_segment(encode_segment([batch])) == [batch]
 

@@ -25,7 +25,7 @@ from peermoe.masking.contribution import (
     mask_contribution,
     sum_masks,
 )
-from peermoe.masking.norms import compute_sketch, verify_norm
+from peermoe.masking.norms import compute_sketch, estimate_norms, verify_norm
 from peermoe.masking.primitives import KeyPair
 from peermoe.masking.ring import RingVector, Shape
 from peermoe.masking.shares import ALL_SEEDS, can_unmask, create_seed_set, select_seeds
@@ -57,6 +57,11 @@ def mask_plaintext(plaintext, holders="abc", seed=0):
 def create_reports(blob, holders):
     shares = [blob.decrypt_share(KEY_PAIRS[name]) for name in holders]
     return [(create_seed_set(share), compute_sketch(blob, share)) for share in shares]
+
+
+def verify_reports(declared_norm, unit, reports):
+    (estimate,) = estimate_norms([dict(reports)])
+    return None if estimate is None else verify_norm(declared_norm, unit, estimate)
 
 
 KINDS = ["dense", "sparse", "single", "constant"]
@@ -123,11 +128,11 @@ def test_any_two_holders_confirm_an_honest_norm_and_refuse_an_understated_one(ki
     for seed in range(20):
         masked, blob = mask_plaintext(plaintext, seed=seed)
         reports = create_reports(blob, "abc")
-        assert verify_norm(masked.norm, plaintext.unit, [reports[0], reports[0], (ALL_SEEDS, b"")]) is None
+        assert verify_reports(masked.norm, plaintext.unit, [reports[0], reports[0], (ALL_SEEDS, b"")]) is None
         for pair in itertools.combinations(reports, 2):
-            ratios.append(verify_norm(masked.norm, plaintext.unit, pair) / masked.norm)
+            ratios.append(verify_reports(masked.norm, plaintext.unit, pair) / masked.norm)
             with pytest.raises(RefusalError, match="holders measure"):
-                verify_norm(masked.norm / 20, plaintext.unit, pair)
+                verify_reports(masked.norm / 20, plaintext.unit, pair)
     assert min(ratios) == 1 == np.median(ratios) and max(ratios) < 1.3
 
 
@@ -139,7 +144,7 @@ def test_values_that_wrap_around_are_refused_at_the_largest_declared_norm(index_
         _, blob = mask_plaintext(Plaintext(vector, UNIT), seed=seed)
         for declared_norm in (2 * MAX_NORM * UNIT, 2**23 * UNIT):
             with pytest.raises(RefusalError):
-                verify_norm(declared_norm, UNIT, create_reports(blob, "ab"))
+                verify_reports(declared_norm, UNIT, create_reports(blob, "ab"))
 
 
 def test_an_oversized_sum_is_scaled_down():

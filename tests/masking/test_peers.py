@@ -26,7 +26,7 @@ from peermoe.clinic.holder import Holder
 from peermoe.clinic.key_shares import find_seeds
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import MaskedBlob, create_plaintext, mask_contribution
-from peermoe.masking.norms import verify_norm
+from peermoe.masking.norms import estimate_norms, verify_norm
 from peermoe.masking.primitives import KeyPair
 from peermoe.masking.shares import get_share_seeds
 from peermoe.protocol.control import SendShare
@@ -145,8 +145,8 @@ async def test_three_holders_store_one_blob_and_any_two_verify_its_norm(tmp_path
         reports = [peers[name].get_report(item.pin) for name in "abc"]
         assert [held.known_seeds for held in reports] == list(map(get_share_seeds, range(3)))
         for pair in itertools.combinations(reports, 2):
-            sketches = [(held.known_seeds, held.sketch) for held in pair]
-            assert verify_norm(item.masked.norm, item.unit, sketches) == item.masked.norm
+            (estimate,) = estimate_norms([{held.known_seeds: held.sketch for held in pair}])
+            assert verify_norm(item.masked.norm, item.unit, estimate) == item.masked.norm
 
 
 @pytest.mark.parametrize("holder_lists", [["abc", "bca", "cab"], ["abc", "cde", "eab", "dbc"]])

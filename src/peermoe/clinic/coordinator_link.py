@@ -28,6 +28,7 @@ from peermoe.protocol.control import (
     RoundOpen,
     Welcome,
 )
+from peermoe.protocol.held_groups import pack_reports
 from peermoe.protocol.short_hello import abbreviate_hello, split_hello
 from peermoe.protocol.withholding import MessageFilter, withhold_fields
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
@@ -298,7 +299,7 @@ class CoordinatorLink:
     def _flush_messages(self) -> None:
         self._flush_due_at = math.inf
         if self.connection and self.is_welcomed and self._queue:
-            messages, self._queue, self._flushed_at = self._queue, [], self._loop.time()
+            messages, self._queue, self._flushed_at = pack_reports(self._queue), [], self._loop.time()
             is_backlog = sum(isinstance(item, Declare) and item.needs_holders for item in messages) > 1
             self.connection.send_notification(
                 link.CompressedFrame(link.compress_frame(messages)) if is_backlog else messages

@@ -39,7 +39,7 @@ _SCHEMA = (
     f"{LOG_SCHEMA[1]}; DROP TABLE network",
     f"{LOG_SCHEMA[2]}; {save_index.SAVES_SCHEMA}",
     f"{LOG_SCHEMA[3]}; {save_index.VERSION_4_MIGRATION}",
-    LOG_SCHEMA[4],
+    *LOG_SCHEMA[4:],
 )
 WRITE_PERIOD_S = 0.5
 _FLUSH_TIMEOUT_S = 5.0

@@ -10,6 +10,7 @@ import zstandard
 from blake3 import blake3
 
 from peermoe.ledger.records import NetworkCreated, Record
+from peermoe.ledger.save_groups import GroupSaved, pack_records, split_groups, unpack_records
 from peermoe.ledger.state import LedgerState, create_state
 
 # An encoded batch without its payload.
@@ -19,8 +20,16 @@ PAYLOAD_ERRORS = (zlib.error, zstandard.ZstdError, msgspec.DecodeError, UnicodeD
 # No Zstandard frame starts with this.
 _PRUNED_PREFIX = b"\0"
 _MAX_CONTENT_BYTES = 1 << 30
-_RECORDS_DECODER = msgspec.msgpack.Decoder(list[Record])
-_RAW_RECORDS_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
+_RECORDS_DECODER = msgspec.msgpack.Decoder(list[Record | GroupSaved])
+
+
+class _Entry(msgspec.Struct, gc=False):
+    """A record or a `GroupSaved`, without its other fields."""
+
+    record_count: int = 1
+
+
+_ENTRIES_DECODER = msgspec.msgpack.Decoder(list[_Entry])
 
 
 class SequenceGapError(ValueError):
@@ -28,9 +37,12 @@ class SequenceGapError(ValueError):
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
-    """The payload is compressed MessagePack: by zlib in format 1, and by Zstandard in format 2."""
+    """The payload is compressed MessagePack: by zlib in format 1, and by Zstandard from format 2 on.
 
-    format_version: Literal[1, 2] = 2
+    From format 3 on, its list has a `GroupSaved` in place of the saves of one group.
+    """
+
+    format_version: Literal[1, 2, 3] = 3
     index: int
     epoch: int
     previous_hash: bytes
@@ -44,7 +56,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     reserved: int = 0
 
     def compute_hash(self) -> bytes:
-        """Format 2 hashes the uncompressed content, so the chain does not depend on the compressor."""
+        """From format 2 on it covers the uncompressed content, and so does not depend on the compressor."""
         if self.format_version == 1:
             return blake3(msgspec.msgpack.encode(msgspec.structs.astuple(self)[:8])).digest()
         try:
@@ -82,7 +94,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
 
     def check_sequence(self, previous_sequence: int) -> None:
         """Raise SequenceGapError unless this batch's first record follows `previous_sequence`."""
-        count = 0 if self.is_snapshot else len(_RAW_RECORDS_DECODER.decode(self.decompress_payload()))
+        entries = [] if self.is_snapshot else _ENTRIES_DECODER.decode(self.decompress_payload())
+        count = sum(entry.record_count for entry in entries)
         if self.last_sequence != previous_sequence + count:
             raise SequenceGapError(
                 f"batch {self.index} has {count} records and last_sequence {self.last_sequence}, but follows "
@@ -93,7 +106,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
         """Return (sequence, record) pairs."""
         if self.is_snapshot:
             return []
-        records = _RECORDS_DECODER.decode(self.decompress_payload())
+        records = unpack_records(_RECORDS_DECODER.decode(self.decompress_payload()))
         return list(enumerate(records, self.last_sequence - len(records) + 1))
 
 
@@ -102,13 +115,22 @@ def compress_content(content: bytes) -> bytes:
 
 
 def encode_payload(content: Sequence[Record] | LedgerState) -> bytes:
-    return compress_content(msgspec.msgpack.encode(content))
+    entries = content if isinstance(content, LedgerState) else pack_records(content)
+    return compress_content(msgspec.msgpack.encode(entries))
 
 
 def create_genesis_batch(genesis: NetworkCreated) -> Batch:
     """Only a new network uses this batch. An existing one keeps the bytes that its founder encoded."""
-    payload = encode_payload([genesis])
-    return Batch(index=1, epoch=0, previous_hash=b"", last_sequence=1, snapshot_index=1, payload=payload)
+    return Batch(
+        # The hash covers it, and must not change while a network is being founded.
+        format_version=2,
+        index=1,
+        epoch=0,
+        previous_hash=b"",
+        last_sequence=1,
+        snapshot_index=1,
+        payload=encode_payload([genesis]),
+    )
 
 
 def count_batch_bytes(batches: Sequence[Batch]) -> int:
@@ -130,8 +152,12 @@ def is_chained(batches: Sequence[Batch]) -> bool:
 def apply_batch(state: LedgerState, batch: Batch) -> list[tuple[int, Record]]:
     """Return the applied (sequence, record) pairs. Raises SequenceGapError before it changes `state`."""
     batch.check_sequence(state.sequence)
-    for _, record in (records := batch.decode_records()):
-        state.apply_record(record)
+    records = batch.decode_records()
+    for item in split_groups(record for _, record in records):
+        if isinstance(item, list):
+            state.apply_saves(item)
+        else:
+            state.apply_record(item)
     return records
 
 

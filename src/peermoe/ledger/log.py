@@ -57,6 +57,7 @@ LOG_SCHEMA = (
     _VERSION_3_MIGRATION,
     _VERSION_4_MIGRATION,
     _VERSION_5_MIGRATION,
+    "/* Batches may have format 3, which an earlier release would take for damage. */",
 )
 
 # Two rounds of 1,200 clinics, before compression. A longer segment shares more, and takes more memory.

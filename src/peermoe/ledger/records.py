@@ -282,7 +282,7 @@ class RoundClosed(_Record, frozen=True, kw_only=True, tag="round_closed"):
     round: int
 
 
-class Masking(msgspec.Struct, frozen=True, gc=False):
+class Masking(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     """What is public about a masked contribution."""
 
     # The clinic at `position` can decrypt the share `position % 3`, and must never get another.

@@ -5,6 +5,7 @@ A contribution enters one batch for good, so no two opened sums overlap. See jou
 
 import math
 from collections.abc import Mapping
+from functools import lru_cache
 from operator import attrgetter
 from typing import Final
 
@@ -46,8 +47,16 @@ def describe_masking_violation(masking: Masking | None, author: str, is_external
     """Return the rule that a new contribution's `masking` breaks, or an empty string."""
     if masking is None:
         return ""
-    if is_external or len({author, *masking.key_holders}) <= len(masking.key_holders):
-        return f"key_holders is {masking.key_holders}; expected distinct peers of a trainer"
+    if is_external or author in masking.key_holders:
+        return f"key_holders is {masking.key_holders}; expected peers of a trainer"
+    return _describe_malformed_masking(masking)
+
+
+@lru_cache(maxsize=1 << 13)
+def _describe_malformed_masking(masking: Masking) -> str:
+    """A group's contributions share a few values."""
+    if len(set(masking.key_holders)) < len(masking.key_holders):
+        return f"key_holders is {masking.key_holders}; expected distinct peers"
     mantissa, exponent = math.frexp(masking.unit)
     if mantissa != 0.5 or abs(exponent) > _MAX_UNIT_EXPONENT:
         return f"unit is {masking.unit}; expected a power of two within 2^+-{_MAX_UNIT_EXPONENT}"

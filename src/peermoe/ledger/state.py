@@ -332,7 +332,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         """Apply `record` and return its sequence. Raises RuleViolationError."""
         match record:
             case records.ContributionSaved():
-                self._save_contribution(record)
+                return self.apply_saves([record])
             case records.ContributionRefused():
                 self.deltas.add_record(self.sequence + 1, record)
             case records.ContributionLost():
@@ -590,31 +590,44 @@ class LedgerState(msgspec.Struct, kw_only=True):
         if not self.joined_sequences.keys() >= names:
             _reject_record("a holder is not a member", record)
 
-    def _save_contribution(self, record: records.ContributionSaved) -> None:
-        clinic, expert = record.clinic, record.expert
-        chain = self._get_chain(expert, record.lineage)
-        identity = record.contribution_id
-        if identity != format_contribution_id(clinic, expert, record.base_version) or expert == SHARED:
-            _reject_record("bad identity", record)
-        if clinic not in self.joined_sequences:
-            _reject_record("the author is not a member", record)
-        if self.get_lineage(clinic, expert) != record.lineage:
-            _reject_record("wrong lineage", record)
-        self._check_holders(record.holders, clinic, record)
-        _check_rule(self.domains.is_spread(record.holders, clinic), "the holders share a domain", record)
-        _check_violation(seals.describe_masking_violation(record.masking, clinic, record.is_external), record)
+    def apply_saves(self, saves: Sequence[records.ContributionSaved]) -> int:
+        """Apply all or none of `saves`, which have one `get_group_key`, and return the first sequence."""
+        first = saves[0]
+        expert, lineage, base_version, holders = (
+            first.expert,
+            first.lineage,
+            first.base_version,
+            first.holders,
+        )
+        chain, clinics = self._get_chain(expert, lineage), {save.clinic for save in saves}
+        suffix = format_contribution_id("", expert, base_version)
+        is_named = all(save.contribution_id == save.clinic + suffix for save in saves)
+        _check_rule(is_named and expert != SHARED, "bad identity", first)
+        _check_rule(self.joined_sequences.keys() >= clinics, "the author is not a member", first)
+        _check_rule({self.get_lineage(name, expert) for name in clinics} == {lineage}, "wrong lineage", first)
+        self._check_holders(holders, next(iter(clinics.intersection(holders)), None), first)
+        is_spread = self.domains.is_spread
+        if not (is_spread(holders) or all(is_spread(holders, name) for name in clinics)):
+            _reject_record("the holders share a domain", first)
+        for save in saves:
+            if violation := seals.describe_masking_violation(save.masking, save.clinic, save.is_external):
+                _reject_record(violation, save)
         try:
-            base = self.check_base(record.lineage, record.base_version, record.base_digest)
-            self.check_generation(record.lineage, record.masking)
+            base = self.check_base(lineage, base_version, first.base_digest)
+            for masking in {save.masking.generation: save.masking for save in saves if save.masking}.values():
+                self.check_generation(lineage, masking)
         except RefusalError as error:
-            raise RuleViolationError(f"{error}: {record}") from error
-        if clinic in base.authors:
-            _reject_record("the identity is already used", record)
-        base.authors.add(clinic)
-        if record.is_external:
-            self.followed.setdefault(record.clinic, set()).add(record.expert)
-            self.deltas.add_record(self.sequence + 1, record)
-        chain.pending[identity] = Pending(record, self.sequence + 1, record.holders, base.merge_count)
+            raise RuleViolationError(f"{error}: {first}") from error
+        is_unused = len(clinics) == len(saves) and clinics.isdisjoint(base.authors)
+        _check_rule(is_unused, "the identity is already used", first)
+        base.authors |= clinics
+        for sequence, save in enumerate(saves, first_sequence := self.sequence + 1):
+            chain.pending[save.contribution_id] = Pending(save, sequence, holders, base.merge_count)
+            if save.is_external:
+                self.followed.setdefault(save.clinic, set()).add(expert)
+                self.deltas.add_record(sequence, save)
+        self.sequence += len(saves)
+        return first_sequence
 
     def _check_successor(self, record: records.VersionCommitted | records.VersionRolledBack) -> Version:
         """The compare-and-swap: return the parent if it is still the head."""

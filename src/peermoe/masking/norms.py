@@ -6,8 +6,7 @@ learns only the norm.
 """
 
 import math
-import struct
-from collections.abc import Iterable
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Final
 
 import msgspec
@@ -35,8 +34,6 @@ _USUAL_RATIO, _MAX_RATIO = 1.5, 4.0
 _SHARE_PAIRS: Final = [
     (get_share_seeds(index), get_share_seeds((index + 1) % SHARE_COUNT)) for index in range(SHARE_COUNT)
 ]
-_PROJECTIONS: Final = struct.Struct(f"<{_PROJECTION_COUNT}h")
-_SIGN_BITS: Final = int.from_bytes(b"\x00\x80" * _PROJECTION_COUNT, "little")
 
 Sketch = Annotated[bytes, msgspec.Meta(max_length=SKETCH_BYTES)]
 
@@ -54,21 +51,23 @@ def compute_sketch(blob: MaskedBlob, share: Seeds) -> bytes:
     return ((projections + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS).astype("<u2").tobytes()
 
 
-def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, bytes]]) -> float | None:
-    """Return the norm to record, or None until `reports` has the seed sets and sketches of two shares.
+def estimate_norms(sketch_sets: Sequence[Mapping[int, bytes]]) -> list[float | None]:
+    """Return each contribution's norm in steps, or None unless it has the sketches of two shares.
 
-    Raises RefusalError if the contribution is far larger than `declared_norm`.
+    A contribution's sketches are keyed by their seed sets.
     """
-    sketches = dict(reports)
-    for seed_set, next_seed_set in _SHARE_PAIRS:
-        if len(sketches.get(seed_set, b"")) == len(sketches.get(next_seed_set, b"")) == SKETCH_BYTES:
-            break
-    else:
-        return None
-    # The next share's second mask is the one that this share lacks.
-    projections = _subtract_halves(sketches[seed_set], sketches[next_seed_set])
-    deviation = math.ldexp(math.hypot(*projections), _DROPPED_BITS - FRACTION_BITS)
-    estimate = unit * (deviation / math.sqrt(_PROJECTION_COUNT) / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR)
+    pairs = list(map(_join_sketch_pair, sketch_sets))
+    halves = np.frombuffer(b"".join(pairs), "<i2").reshape(-1, 4, _PROJECTION_COUNT)
+    # The next share's second mask is the one that this share lacks. The difference wraps around.
+    projections = (halves[:, 0] - halves[:, 3]).astype(np.float64)
+    deviations = np.sqrt((projections * projections).mean(axis=1)) * 2.0 ** (_DROPPED_BITS - FRACTION_BITS)
+    estimates = iter((deviations / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR).tolist())
+    return [next(estimates) if pair else None for pair in pairs]
+
+
+def verify_norm(declared_norm: float, unit: float, estimated_steps: float) -> float:
+    """Return the norm to record. Raises RefusalError if the estimate is far above `declared_norm`."""
+    estimate = unit * estimated_steps
     if math.frexp(unit)[0] != 0.5:
         raise RefusalError("invalid_delta", f"the unit {unit:g} is not a power of two")
     # Projections wrap around, so an estimate far above MAX_NORM steps says nothing about the norm.
@@ -78,16 +77,12 @@ def verify_norm(declared_norm: float, unit: float, reports: Iterable[tuple[int, 
     return max(declared_norm, estimate / _USUAL_RATIO)
 
 
-def _subtract_halves(first: bytes, second: bytes) -> tuple[int, ...]:
-    """Return the first half of `first` minus the second half of `second`, as wrapping 16-bit integers.
-
-    All lanes are subtracted in one integer, because NumPy's calls would be a sixth of a save's CPU time.
-    """
-    size = _PROJECTIONS.size
-    left, right = int.from_bytes(first[:size], "little"), int.from_bytes(second[size:], "little")
-    # With the sign bits fixed, no lane borrows from the next.
-    lanes = ((left | _SIGN_BITS) - (right & ~_SIGN_BITS)) ^ (~(left ^ right) & _SIGN_BITS)
-    return _PROJECTIONS.unpack(lanes.to_bytes(size, "little"))
+def _join_sketch_pair(sketches: Mapping[int, bytes]) -> bytes:
+    """Return the sketches of a share and of the next one, or nothing."""
+    for seed_set, next_seed_set in _SHARE_PAIRS:
+        if len(pair := sketches.get(seed_set, b"") + sketches.get(next_seed_set, b"")) == 2 * SKETCH_BYTES:
+            return pair
+    return b""
 
 
 def _project_vectors(vectors: list[Residues], seed: bytes) -> NDArray[np.int64]:

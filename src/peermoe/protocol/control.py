@@ -3,6 +3,7 @@
 None of them has a field for expert bytes. After a reconnection the clinic repeats whatever is unanswered.
 """
 
+import struct
 from typing import Annotated, Literal
 
 import msgspec
@@ -18,10 +19,10 @@ from peermoe.data.exports import ExportProblem
 from peermoe.ledger.losses import Evidence, ReportedNumber
 from peermoe.ledger.promotions import Adoption, Promotion
 from peermoe.ledger.records import BlobDigestMixin, Masking, ModelDescription, NetworkCreated
-from peermoe.masking.norms import Sketch
+from peermoe.masking.norms import SKETCH_BYTES, Sketch
 from peermoe.masking.primitives import PublicKey
 from peermoe.masking.shared_parts import Envelope, SumTerms
-from peermoe.masking.shares import SeedSet, ShareIndex
+from peermoe.masking.shares import ALL_SEEDS, SeedSet, ShareIndex
 from peermoe.matching.protocol import MatchReport, SignatureRequest
 from peermoe.model.aggregation import MAX_SCALAR_COUNT
 from peermoe.model.protocol import ModelSpec
@@ -39,6 +40,8 @@ ShortText = Annotated[str, Meta(max_length=500)]
 MAX_REPORTED_COLUMN_COUNT = 16
 MAX_UNREACHABLE_COUNT = 16
 MAX_LEGACY_VERSION_COUNT = 8
+# `known_seeds`, the digest, `access_key` and `sketch`.
+HELD_ROW = struct.Struct(f"B32s8s{SKETCH_BYTES}s")
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -59,6 +62,22 @@ class Held(_Message, frozen=True, gc=False):
     # Of a masked contribution, which has no `norm`. A restored share has no sketch.
     known_seeds: SeedSet = 0
     sketch: Sketch = b""
+
+
+class HeldGroup(_Message, frozen=True, gc=False):
+    """The `Held` reports of masked contributions on one base."""
+
+    expert: int
+    base_version: int
+    size: Count
+    clinics: Annotated[tuple[Annotated[str, Meta(min_length=1, max_length=64)], ...], Meta(min_length=1)]
+    # One `HELD_ROW` for each of `clinics`.
+    rows: bytes
+
+    def __post_init__(self) -> None:
+        size = HELD_ROW.size
+        if len(self.rows) != size * len(self.clinics) or max(self.rows[::size]) > ALL_SEEDS:
+            raise ValueError(f"rows must have {size} bytes for each clinic, starting with a set of seeds")
 
 
 class Hello(_Message, frozen=True):
@@ -290,6 +309,7 @@ class ApprovedServed(_Message, frozen=True):
 
 ClinicMessage = (
     Held
+    | HeldGroup
     | Lost
     | Discarded
     | Declare

@@ -64,12 +64,12 @@ class EarlyBatches:
         complete = [i for i, authors in enumerate(groups) if i not in taken and authors.isdisjoint(awaited)]
         if _MAX_EARLY_SEAL_COUNT * len(complete) < len(groups) or len(taken) >= _MAX_EARLY_GROUP_COUNT:
             return set()
-        taken.update(complete)
         unsealed = self._list_unsealed(lineage)
         remaining = set(unsealed.values())
         for index in complete:
             # The last authors need further clinics for their batch.
             if len(remaining - groups[index]) >= _MIN_SEPARATE_CLINIC_COUNT:
+                taken.add(index)
                 remaining -= groups[index]
                 seals.sealed_members |= groups[index]
         return {identity for identity, clinic in unsealed.items() if clinic not in remaining}

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
+from operator import attrgetter
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.fleet import Fleet
@@ -9,7 +10,9 @@ from peermoe.coordinator.core.outbox import Outbox
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import ContributionSaved, format_contribution_id
 from peermoe.masking.shares import ALL_SEEDS, can_unmask, list_envelope_seeds
-from peermoe.protocol.control import Discard, Release
+from peermoe.protocol.control import HELD_ROW, Discard, HeldGroup, Release
+
+_get_pin = attrgetter("pin")
 
 
 class Reports(dict[str, int]):
@@ -66,6 +69,39 @@ class Holdings:
         known_seeds: int = 0,
     ) -> Reports | None:
         """Return all reports of the pin, or None if this one does not count."""
+        if (reports := self._open_reports(clinic, pin)) is None:
+            return None
+        reports[clinic] = ALL_SEEDS if clinic == pin.clinic else known_seeds
+        if norm > reports.norm:
+            reports.norm = norm
+        if size:
+            reports.access_key, reports.size = access_key or reports.access_key, size
+        # One object per pin makes the later lookups comparisons of identity.
+        self.pins_by_clinic[clinic].add(reports.pin)
+        if clinic in self._fleet.capacities:
+            self._set_size(clinic, pin, size)
+        return reports
+
+    def add_group(self, holder: str, group: HeldGroup) -> list[Reports]:
+        """Return all reports of each pin for which this one counts."""
+        expert, base_version, size = group.expert, group.base_version, group.size
+        table, is_discarding, added = self._contributions[expert], bool(self._discarding.get(holder)), []
+        rows = HELD_ROW.iter_unpack(group.rows)
+        for author, (seeds, digest, key, sketch) in zip(group.clinics, rows, strict=True):
+            pin = Pin(expert, base_version, digest.hex(), author)
+            if is_discarding or (reports := table.get(pin)) is None:
+                reports = self._open_reports(holder, pin)
+            if reports is not None:
+                reports[holder], reports.sketches[seeds] = seeds, sketch
+                reports.access_key, reports.size = key, size
+                added.append(reports)
+        self.pins_by_clinic[holder].update(map(_get_pin, added))
+        for reports in added if holder in self._fleet.capacities else ():
+            self._set_size(holder, reports.pin, size)
+        return added
+
+    def _open_reports(self, clinic: str, pin: Pin) -> Reports | None:
+        """Return None if a report of `clinic` does not count."""
         if clinic in self._discarding and pin in self._discarding[clinic]:
             return None
         table = (self._contributions if pin.clinic else self._versions)[pin.expert]
@@ -77,15 +113,6 @@ class Holdings:
             reports = table[pin] = Reports(pin, self._state.round_number)
             if not pin.clinic:
                 self._version_pins.setdefault((pin.expert, pin.digest), []).append(pin)
-        reports[clinic] = ALL_SEEDS if clinic == pin.clinic else known_seeds
-        if norm > reports.norm:
-            reports.norm = norm
-        if size:
-            reports.access_key, reports.size = access_key or reports.access_key, size
-        # One object per pin makes the later lookups comparisons of identity.
-        self.pins_by_clinic[clinic].add(reports.pin)
-        if clinic in self._fleet.capacities:
-            self._set_size(clinic, pin, size)
         return reports
 
     def remove_reports(self, clinic: str, pins: Iterable[Pin]) -> None:

@@ -47,7 +47,7 @@ from peermoe.protocol.reports import RoundResult
 _MIN_REPORT_DELAY_S, _REPORT_DELAY_S_PER_CLINIC = 0.015, 0.00007
 # Twice the CPU time that a clinic costs in a whole round.
 _ANSWER_DELAY_S_PER_CLINIC = 0.004
-_HOLDER_MESSAGES = (control.Held, control.Lost, control.Discarded)
+_HOLDER_MESSAGES = (control.Held, control.HeldGroup, control.Lost, control.Discarded)
 
 
 class CoordinatorMachine:
@@ -159,7 +159,7 @@ class CoordinatorMachine:
         self._fleet.now = now
 
     def _flush_output(self) -> None:
-        self._saves.save_contributions()
+        self._saves.save_contributions(self._scheduler.round)
         self._commit_shared_weights()
         if self._has_lost_holder and self._scheduler.round:
             for author, expert in self._scheduler.round.reassign_holders():
@@ -376,11 +376,13 @@ class CoordinatorMachine:
             self._set_liveness(name, True)
             if name in self._fleet.revocations:
                 messages = [message for message in messages if isinstance(message, _HOLDER_MESSAGES)]
-        # Nine in ten messages are of these two types, and each class pattern takes about 0.2 us to fail.
+        # Nine in ten messages are of these types, and each class pattern takes about 0.2 us to fail.
         for message in messages if member.is_connected else ():
-            if type(message) is control.Held:
-                if message.pin.expert not in self._state.versions:
-                    self._check_experts([message.pin.expert])
+            if type(message) is control.HeldGroup:
+                self._check_experts([message.expert])
+                self._saves.handle_group(name, message)
+            elif type(message) is control.Held:
+                self._check_experts([message.pin.expert])
                 self._saves.handle_held(name, message)
             elif type(message) is control.Declare:
                 self._handle_declare(member, message)
@@ -425,12 +427,12 @@ class CoordinatorMachine:
             case control.MergeFailed():
                 self._scheduler.merges.handle_failure(name, message)
             case control.Lost():
+                self._saves.handle_lost(name, message.pins)
                 self._fleet.record_problem(
                     member, self._state.round_number, "corrupt_blob", str(message.pins[:1])
                 )
-                self._context.holdings.remove_reports(name, message.pins)
             case control.Discarded():
-                self._context.holdings.handle_discarded(name, message.pins)
+                self._saves.handle_discarded(name, message.pins)
             case control.Problem():
                 self._fleet.record_problem(
                     member, self._state.round_number, message.code, message.message, message.count

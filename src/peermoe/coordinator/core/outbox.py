@@ -1,10 +1,10 @@
 """Collects records, and the messages that may be sent once those records are committed."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from peermoe.ledger.records import OperatorRecord, Record
+from peermoe.ledger.records import ContributionSaved, OperatorRecord, Record
 from peermoe.ledger.state import LedgerState
 from peermoe.protocol import control
 from peermoe.protocol.control import CoordinatorMessage
@@ -36,7 +36,7 @@ class Outbox:
     def __init__(self, state: LedgerState) -> None:
         self.state = state
         self._records: list[Record] = []
-        # Called after each record is applied.
+        # Called after each record is applied, except by `append_saves`.
         self.on_record: Callable[[Record], None] = lambda _: None
         # The actor, time and reason of the operator's request that is being handled.
         self.attribution: tuple[str, float, str] | None = None
@@ -49,6 +49,13 @@ class Outbox:
         sequence = self.state.apply_record(record)
         self._records.append(record)
         self.on_record(record)
+        self._needs_commit = True
+        return sequence
+
+    def append_saves(self, saves: Sequence[ContributionSaved]) -> int:
+        """Append the saves of one group, and return the first one's sequence."""
+        sequence = self.state.apply_saves(saves)
+        self._records += saves
         self._needs_commit = True
         return sequence
 

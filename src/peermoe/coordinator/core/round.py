@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -22,6 +22,8 @@ from peermoe.transport.endpoint import Peer
 
 # A clinic that has missed this many seals is not awaited until it finishes in time again.
 _MAX_MISSED_ROUND_COUNT = 2
+# The share is above the tenth of the clinics with which the straggler timer starts.
+_TAIL_SHARE, _MIN_TAIL_COUNT = 0.125, 64
 _MAX_TRAINING_S = 1800.0
 # After this many contributions, the plans of the longest merges leave before further lineages are sealed.
 _MAX_SEALED_COUNT = 1500
@@ -334,6 +336,20 @@ class Round:
                 participant.result.saved_s = self.elapsed_s
                 if base_version != head.number:
                     entry.stale_authors[format_contribution_id(clinic, expert, base_version)] = clinic
+
+    def is_in_tail(self, reported_count: int) -> bool:
+        """Whether the time of each further save may decide a seal, once `reported_count` more are saved."""
+        expected_count, decided_count = self.count_contributions()
+        open_count = expected_count - decided_count - reported_count
+        return (
+            open_count <= max(_TAIL_SHARE * expected_count, _MIN_TAIL_COUNT)
+            or len(self.list_awaited_clinics(self._saving)) <= _TAIL_SHARE * len(self.participants)
+            or self._fleet.now >= self.seal_deadline
+        )
+
+    def list_awaited_authors(self, lineage: int, members: Set[str]) -> set[str]:
+        entry = self._collecting.get(lineage)
+        return self.list_awaited_clinics(entry.unsaved & members) if entry else set()
 
     def handle_declaration(self, clinic: str, expert: int) -> None:
         if (participant := self.participants.get(clinic)) and expert in participant.untrained:

@@ -1,18 +1,20 @@
 """Turns an author's declaration and two holders' reports into a saved contribution.
 
-A flush decides all contributions with a new report together, because that code then stays in the CPU's cache.
+The saves of a group share one choice of holders, one check of the ledger's rules and one stored record.
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 from functools import lru_cache
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.group_buffer import BufferedGroup, GroupBuffer, SavingRound
 from peermoe.coordinator.core.holdings import Reports
 from peermoe.coordinator.core.keepers import (
+    GroupHolders,
     Keepers,
     choose_masked_holders,
     list_live_keepers,
@@ -21,14 +23,15 @@ from peermoe.coordinator.core.keepers import (
 from peermoe.errors import RefusalError
 from peermoe.ledger.delta_history import DeltaSave, NumberedRecords, find_delta_save, find_misnumbered_save
 from peermoe.ledger.pending import Pending
-from peermoe.ledger.records import ContributionRefused, ContributionSaved, format_contribution_id
+from peermoe.ledger.records import ContributionRefused, ContributionSaved, Masking, format_contribution_id
+from peermoe.ledger.save_groups import get_group_key
 from peermoe.ledger.seals import describe_masking_violation
 from peermoe.ledger.state import RuleViolationError
-from peermoe.masking.norms import verify_norm
+from peermoe.masking.norms import estimate_norms, verify_norm
 from peermoe.masking.shares import ALL_SEEDS, get_key_hint, list_envelope_seeds
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Declaration, Declare, Held, Holders, Receipt, Refusal
+from peermoe.protocol.control import Declaration, Declare, Held, HeldGroup, Holders, Receipt, Refusal
 
 T = TypeVar("T")
 
@@ -53,6 +56,14 @@ def _intern_value(value: T) -> T:
     return value
 
 
+class _Save(NamedTuple):
+    record: ContributionSaved
+    pin: Pin
+    message: Declare
+    # Whether its confirmed copies may not survive a further failure.
+    is_exposed: bool
+
+
 class SaveTracker:
     def __init__(
         self,
@@ -69,12 +80,31 @@ class SaveTracker:
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
         # Those that the next flush may be able to save.
         self._candidates: dict[Pin, Reports] = {}
+        self._buffer = GroupBuffer(context, self._handle_buffered_group)
         # A history that ends before the last revocation would show a retired save as valid.
         self._revoked_sequence = 0
         # By clinic and expert, since its last save.
         self._refusal_counts = Counter[tuple[str, int]]()
 
     def handle_declare(self, clinic: str, message: Declare) -> None:
+        if masking := message.declaration.masking:
+            is_ordinary = message.is_fsynced and not message.needs_holders and self._has_live_shares(masking)
+            if self._buffer.add_declaration(clinic, message, is_ordinary):
+                return
+        self._add_declaration(clinic, message)
+
+    def _has_live_shares(self, masking: Masking) -> bool:
+        names = masking.key_holders[:SHARE_COUNT]
+        return len(names) == SHARE_COUNT and self._context.fleet.absent_names.isdisjoint(names)
+
+    def _handle_buffered_group(self, group: BufferedGroup) -> None:
+        for clinic, message in group.declarations.items():
+            self._add_declaration(clinic, message)
+        for holder, messages in group.reports.items():
+            for reports in messages:
+                self._add_group(holder, reports)
+
+    def _add_declaration(self, clinic: str, message: Declare) -> None:
         declaration = message.declaration
         pin = declaration.get_pin(clinic)
         if self._answer_if_decided(pin, message):
@@ -88,22 +118,25 @@ class SaveTracker:
                     del declarations[other]
         elif self._refuse_late_work(pin, message):
             return
-        names = declaration.masking.key_holders if declaration.masking else ()
-        is_complete = len(names) >= SHARE_COUNT and self._context.fleet.absent_names.isdisjoint(names)
+        is_complete = declaration.masking and self._has_live_shares(declaration.masking)
         needs_holders = message.needs_holders or (not is_complete and self._lacks_shares(pin, message))
         if message.is_fsynced:
             reports = self._holdings.add_report(clinic, pin, 0.0)
             pin = pin if reports is None else reports.pin
             declarations[pin] = message
             if reports and len(reports) > 2:
-                self._candidates[pin] = reports
                 if needs_holders:
-                    self.save_contributions()
+                    self._save_contributions([reports])
                     needs_holders = pin in declarations
+                else:
+                    self._candidates[pin] = reports
         if needs_holders:
             self._send_holders(pin, message)
 
     def handle_held(self, clinic: str, held: Held) -> None:
+        if held.sketch:
+            # The buffer would wait for this report.
+            self._buffer.release_author(held.pin.clinic, held.pin.expert)
         if reports := self._holdings.add_report(
             clinic, held.pin, held.norm, held.access_key, held.size, held.known_seeds
         ):
@@ -111,6 +144,32 @@ class SaveTracker:
                 reports.sketches[held.known_seeds] = held.sketch
             if len(reports) >= 2:
                 self._candidates[reports.pin] = reports
+
+    def handle_group(self, holder: str, group: HeldGroup) -> None:
+        if not self._buffer.add_reports(holder, group):
+            self._add_group(holder, group)
+
+    def _add_group(self, holder: str, group: HeldGroup) -> None:
+        for reports in self._holdings.add_group(holder, group):
+            if len(reports) >= 2:
+                self._candidates[reports.pin] = reports
+
+    def handle_lost(self, clinic: str, pins: list[Pin]) -> None:
+        self._release_messages(clinic, pins)
+        self._holdings.remove_reports(clinic, pins)
+
+    def handle_discarded(self, clinic: str, pins: list[Pin]) -> None:
+        self._release_messages(clinic, pins)
+        self._holdings.handle_discarded(clinic, pins)
+
+    def _release_messages(self, clinic: str, pins: list[Pin]) -> None:
+        """The clinic's earlier reports of `pins`, also those of its own copies, must not follow."""
+        if any(pin.clinic for pin in pins):
+            self._buffer.release_holder(clinic)
+        for expert in sorted(
+            {pin.expert for pin in pins if pin.clinic == clinic} & self._state.versions.keys()
+        ):
+            self._buffer.release_author(clinic, expert)
 
     def handle_return(self, holder: str) -> None:
         """Its reports count again."""
@@ -120,6 +179,7 @@ class SaveTracker:
 
     def replace_holders(self, clinic: str, expert: int) -> None:
         """A holder has failed, perhaps between its answer to the author and its report."""
+        self._buffer.release_author(clinic, expert)
         for pin, message in self._declarations[clinic].items():
             if pin.expert == expert:
                 self._send_holders(pin, message)
@@ -128,45 +188,70 @@ class SaveTracker:
         if clinic not in self._state.joined_sequences:
             self._revoked_sequence = self._state.sequence
         self._declarations.pop(clinic, None)
+        self._buffer.forget_clinic(clinic)
         self._context.keys.forget_session(clinic)
 
-    def save_contributions(self) -> None:
-        candidates, self._candidates = self._candidates, {}
-        for pin, reports in candidates.items():
-            if (declarations := self._declarations.get(pin.clinic)) and (message := declarations.get(pin)):
-                self._save_contribution(reports, message)
+    def save_contributions(self, current: SavingRound | None) -> None:
+        for group in self._buffer.list_due_groups(current):
+            self._buffer.release_group(group)
+            # The group's objects are still in the CPU's cache.
+            self._save_candidates()
+        self._save_candidates()
 
-    def _save_contribution(self, reports: Reports, message: Declare) -> None:
+    def _save_candidates(self) -> None:
+        if candidates := self._candidates:
+            self._candidates = {}
+            self._save_contributions(candidates.values())
+
+    def _save_contributions(self, candidates: Collection[Reports]) -> None:
+        estimates = estimate_norms([reports.sketches for reports in candidates])
+        groups, group_holders = defaultdict(list), GroupHolders(self._context.fleet)
+        for reports, estimate in zip(candidates, estimates, strict=True):
+            declarations = self._declarations.get(reports.pin.clinic)
+            message = declarations.get(reports.pin) if declarations else None
+            if message and (save := self._create_save(reports, message, estimate, group_holders)):
+                if save.record.is_external:
+                    # The next candidate may be the same delta at another clinic.
+                    self._append_saves([save])
+                else:
+                    groups[get_group_key(save.record)].append(save)
+        for saves in groups.values():
+            self._append_saves(saves)
+
+    def _create_save(
+        self, reports: Reports, message: Declare, estimate: float | None, group_holders: GroupHolders
+    ) -> _Save | None:
         pin, declaration, fleet = reports.pin, message.declaration, self._context.fleet
         # Lookups with the fleet's own object of the name compare no characters.
-        author, masking = fleet.members[pin.clinic].name, declaration.masking
+        member, masking, norm = fleet.members[pin.clinic], declaration.masking, reports.norm
+        author = member.name
         lineage = self._state.get_lineage(author, pin.expert)
         if masking:
-            keepers = list_live_keepers(fleet, reports, author)
-            is_protected = survives_one_failure(keepers, fleet.domains.get_domain)
-            # The author repeats its declaration, and is asked for a third envelope once the key is known.
-            if not is_protected and fleet.domains.awaits_share_key(author):
-                return
             # During a fold, the author repeats its declaration, which the fold's outcome then decides.
-            if not (is_protected or self._has_enough_envelopes(pin, message, keepers)) or self._is_folding(
-                lineage
-            ):
-                return
-            holders = fleet.domains.choose_holders(choose_masked_holders(fleet, keepers, author))
-            is_exposed = not is_protected or any(
-                (member := fleet.members[name]).is_leaving or not member.is_live for name in keepers
-            )
+            if estimate is None or self._is_folding(lineage):
+                return None
+            if holders := group_holders.find_holders(reports, author):
+                is_exposed = member.is_leaving or not member.is_live
+            else:
+                holders, is_exposed = self._choose_keepers(reports, message)
         elif declaration.is_external and fleet.now < self._context.draining_until:
             # The author repeats its declaration. Otherwise API clients could keep a replacement waiting.
-            return
+            return None
         else:
             holders = fleet.domains.choose_holders(self._holdings.list_contribution_holders(pin))
             is_exposed = any(fleet.members[name].is_leaving for name in holders)
         # The ledger's own rules repeat every check that applies to a trainer's contribution.
         if len(holders) < 2 or (declaration.is_external and self._answer_if_decided(pin, message)):
-            return
-        if (norm := self._find_norm(reports, message)) is None:
-            return
+            return None
+        if masking and estimate is not None:
+            try:
+                norm = verify_norm(declaration.norm, masking.unit, estimate)
+            except RefusalError as error:
+                self._report_refusal(pin, declaration, error)
+                self._send_refusal(
+                    pin, message, Refusal(declaration, error.code, str(error), 0, message.number)
+                )
+                return None
         record = ContributionSaved(
             contribution_id=format_contribution_id(author, pin.expert, pin.base_version),
             clinic=author,
@@ -181,28 +266,38 @@ class SaveTracker:
             norm=_round_norm(norm),
             masking=_intern_value(masking),
         )
+        return _Save(record, pin, message, is_exposed)
+
+    def _choose_keepers(self, reports: Reports, message: Declare) -> tuple[tuple[str, ...], bool]:
+        """Return the holders of record, if any, and `is_exposed`, for a save that counts on its author."""
+        fleet, pin = self._context.fleet, reports.pin
+        keepers = list_live_keepers(fleet, reports, pin.clinic)
+        is_protected = survives_one_failure(keepers, fleet.domains.get_domain)
+        # The author repeats its declaration, and is asked for a third envelope once the key is known.
+        if not is_protected and (
+            fleet.domains.awaits_share_key(pin.clinic)
+            or not self._has_enough_envelopes(pin, message, keepers)
+        ):
+            return (), False
+        is_exposed = not is_protected or any(
+            (member := fleet.members[name]).is_leaving or not member.is_live for name in keepers
+        )
+        return fleet.domains.choose_holders(choose_masked_holders(fleet, keepers, pin.clinic)), is_exposed
+
+    def _append_saves(self, saves: Sequence[_Save]) -> None:
         try:
-            sequence = self._context.outbox.append_record(record)
+            first_sequence = self._context.outbox.append_saves([save.record for save in saves])
         except RuleViolationError:
-            if not self._answer_if_decided(pin, message):
+            if len(saves) > 1:
+                for save in saves:
+                    self._append_saves([save])
+            elif not self._answer_if_decided(saves[0].pin, saves[0].message):
                 raise
-        else:
+            return
+        for sequence, (record, pin, message, is_exposed) in enumerate(saves, first_sequence):
             if is_exposed:
                 self._holdings.exposed_saves.append(record)
             self._send_receipt(pin, message, sequence, record, record.is_external)
-
-    def _find_norm(self, reports: Reports, message: Declare) -> float | None:
-        """Return None unless the holders have verified it. A false one is refused."""
-        declaration = message.declaration
-        if not declaration.masking:
-            return reports.norm
-        try:
-            return verify_norm(declaration.norm, declaration.masking.unit, reports.sketches.items())
-        except RefusalError as error:
-            self._report_refusal(reports.pin, declaration, error)
-            refusal = Refusal(declaration, error.code, str(error), number=message.number)
-            self._send_refusal(reports.pin, message, refusal)
-            return None
 
     def _refuse_late_work(self, pin: Pin, message: Declare) -> bool:
         """A trainer's update that has had no assignment needs the authors for a batch too."""
