@@ -11,6 +11,7 @@ import msgspec
 # An example count is self-reported, so a clinic counts for at most this many times the median clinic.
 MAX_COUNT_RATIO: Final = 10
 MAX_EXAMPLE_COUNT: Final = 10**9
+_MAX_SCALE: Final = 2.0
 _CLIP_RATIO: Final = 3.0
 # An API contribution above this multiple of the trainers' typical norm is an outlier.
 _OUTLIER_RATIO: Final = 2.0
@@ -70,6 +71,18 @@ class NormContext(NamedTuple):
         return math.sqrt(self.element_count)
 
 
+class MergeScale(NamedTuple):
+    """All that a contribution's coefficient takes from the other clinics of its merge."""
+
+    clinic_count: int
+    count_limit: int
+    # The coefficient of one example.
+    example_weight: float
+    # Those of the next `NormHistory`.
+    typical_norm: float
+    is_from_trainers: bool
+
+
 def summarise_histories(histories: Iterable[NormHistory]) -> NormHistory:
     """Return the network's history: the median over its lineages, of trainers' norms if there are any."""
     known = [history for history in histories if history.typical_norm]
@@ -80,40 +93,55 @@ def summarise_histories(histories: Iterable[NormHistory]) -> NormHistory:
     return NormHistory(typical_norm, known[0].is_from_trainers)
 
 
-def advance_history(inputs: Sequence[MergeInput], context: NormContext) -> NormHistory:
-    """Return the lineage's history after a merge of `inputs`."""
-    return _clip_norms(inputs, context)[1]
+def advance_history(
+    inputs: Sequence[MergeInput], context: NormContext, scale: MergeScale | None = None
+) -> NormHistory:
+    """Return the lineage's history after a merge of `inputs`, whose `scale` may be known."""
+    return _clip_norms(inputs, context, scale or measure_scale(inputs, context))[1]
+
+
+def measure_scale(
+    inputs: Sequence[MergeInput], context: NormContext, max_scale: float = _MAX_SCALE
+) -> MergeScale:
+    totals = _count_examples(inputs)[1]
+    count_limit = _compute_count_limit(totals)
+    weights = [total if total < count_limit else count_limit for total in totals.values()]
+    example_weight = min(max_scale / sum(weights), 1 / math.hypot(*weights))
+    return MergeScale(len(totals), count_limit, example_weight, *_estimate_typical_norm(inputs, context))
 
 
 def compute_coefficients(
     inputs: Sequence[MergeInput],
     context: NormContext | None = None,
-    max_scale: float = 2.0,
+    max_scale: float = _MAX_SCALE,
     limits_influence: bool = True,
+    scale: MergeScale | None = None,
 ) -> list[Coefficient]:
     """Weight by example count, scale the mean by up to `max_scale`, clip norms and discount staleness.
 
     A mean of many deltas is shorter than any of them, so it is scaled by the square root of the effective
     clinic count. A clinic's contributions, one on each base, share its weight.
+
+    With the whole merge's `scale`, `inputs` may be all contributions of only some of its clinics.
     """
-    counts = [min(max(entry.example_count, 1), MAX_EXAMPLE_COUNT) for entry in inputs]
-    totals = _sum_clinic_counts(zip((entry.clinic for entry in inputs), counts, strict=True))
-    count_limit = _compute_count_limit(totals)
-    weights = {clinic: min(total, count_limit) for clinic, total in totals.items()}
-    scale = min(max_scale / sum(weights.values()), 1 / math.hypot(*weights.values()))
     context = context or NormContext()
-    clip_factors, history = _clip_norms(inputs, context)
+    scale = scale or measure_scale(inputs, context, max_scale)
+    clinic_count, count_limit, example_weight = scale[:3]
+    (counts, totals), (clip_factors, history) = _count_examples(inputs), _clip_norms(inputs, context, scale)
     values = []
+    # A comparison takes a fifth of the time of `min`.
     for entry, count, factor in zip(inputs, counts, clip_factors, strict=True):
-        share = min(1.0, scale * weights[entry.clinic]) * (count / totals[entry.clinic])
-        values.append(share * factor / math.sqrt(1 + entry.staleness))
+        total = totals[entry.clinic]
+        share = example_weight * (total if total < count_limit else count_limit)
+        value = (share if share < 1 else 1.0) * (count / total) * factor
+        values.append(value / math.sqrt(1 + entry.staleness) if entry.staleness else value)
     if limits_influence and history.is_from_trainers:
         typical_norm = history.typical_norm or _ASSUMED_TRAINER_NORM
         # An API delta can reach an expert that no trainer corrects, so it counts as one among all trainers.
         api_share = max(1 / max(context.trainer_count, 1), _API_INFLUENCE_LIMIT)
         values = _limit_influence(inputs, values, api_share * typical_norm, is_api_only=True)
-        equal_share = min(max_scale / len(totals), 1 / math.sqrt(len(totals)))
-        rarity = max(context.trainer_count / len(totals), 1)
+        equal_share = min(max_scale / clinic_count, 1 / math.sqrt(clinic_count))
+        rarity = max(context.trainer_count / clinic_count, 1)
         share = max(equal_share, min(rarity * _COMMON_INFLUENCE_LIMIT, _RARE_INFLUENCE_LIMIT))
         values = _limit_influence(inputs, values, share * typical_norm)
     return list(map(Coefficient, values, clip_factors))
@@ -123,15 +151,18 @@ def _limit_influence(
     inputs: Sequence[MergeInput], values: list[float], limit: float, is_api_only: bool = False
 ) -> list[float]:
     """Return `values`, lowered until no clinic's sum of value x norm exceeds `limit`."""
-    indices = [index for index, entry in enumerate(inputs) if entry.is_external or not is_api_only]
-    influences: defaultdict[str, float] = defaultdict(float)
-    for index in indices:
-        influences[inputs[index].clinic] += values[index] * inputs[index].norm
-    limited = values.copy()
-    for index in indices:
-        if (influence := influences[inputs[index].clinic]) > limit:
-            limited[index] *= limit / influence
-    return limited
+    influences: dict[str, float] = {}
+    for entry, value in zip(inputs, values, strict=True):
+        if entry.is_external or not is_api_only:
+            influences[entry.clinic] = influences.get(entry.clinic, 0.0) + value * entry.norm
+    if max(influences.values(), default=0.0) <= limit:
+        return values
+    return [
+        value * (limit / influences[entry.clinic])
+        if (entry.is_external or not is_api_only) and influences[entry.clinic] > limit
+        else value
+        for entry, value in zip(inputs, values, strict=True)
+    ]
 
 
 def compute_present_share(present: Iterable[tuple[str, int]], absent: Iterable[tuple[str, int]]) -> float:
@@ -139,16 +170,24 @@ def compute_present_share(present: Iterable[tuple[str, int]], absent: Iterable[t
     present_totals = _sum_clinic_counts(present)
     count_limit = _compute_count_limit(present_totals)
     present_count, absent_count = (
-        sum(min(total, count_limit) for total in totals.values())
+        sum([total if total < count_limit else count_limit for total in totals.values()])
         for totals in (present_totals, _sum_clinic_counts(absent))
     )
     return present_count / (present_count + absent_count)
 
 
+def _count_examples(inputs: Sequence[MergeInput]) -> tuple[list[int], dict[str, int]]:
+    """Return the count of each input, and the total of each clinic."""
+    counts = [entry.example_count for entry in inputs]
+    if min(counts) < 1 or max(counts) > MAX_EXAMPLE_COUNT:
+        counts = [min(max(count, 1), MAX_EXAMPLE_COUNT) for count in counts]
+    return counts, _sum_clinic_counts(zip([entry.clinic for entry in inputs], counts, strict=True))
+
+
 def _sum_clinic_counts(counts: Iterable[tuple[str, int]]) -> dict[str, int]:
-    totals = defaultdict[str, int](int)
+    totals: dict[str, int] = {}
     for clinic, count in counts:
-        totals[clinic] += count
+        totals[clinic] = totals[clinic] + count if clinic in totals else count
     return totals
 
 
@@ -156,8 +195,10 @@ def _compute_count_limit(totals: dict[str, int]) -> int:
     return MAX_COUNT_RATIO * statistics.median_low(totals.values())
 
 
-def _clip_norms(inputs: Sequence[MergeInput], context: NormContext) -> tuple[list[float], NormHistory]:
-    measured_norm, is_from_trainers = _estimate_typical_norm(inputs, context)
+def _clip_norms(
+    inputs: Sequence[MergeInput], context: NormContext, scale: MergeScale
+) -> tuple[list[float], NormHistory]:
+    measured_norm, is_from_trainers = scale.typical_norm, scale.is_from_trainers
     typical_norm = measured_norm or (_ASSUMED_TRAINER_NORM if is_from_trainers else 0.0)
     limit, outlier_count = _CLIP_RATIO * typical_norm or math.inf, context.lineage.outlier_count
     # Where all contributions come through the API, a large one may only have changed the usual scale.
@@ -191,7 +232,9 @@ def _estimate_typical_norm(inputs: Sequence[MergeInput], context: NormContext) -
             is_from_trainers or entry.norm <= _CLIP_RATIO * max_norm
         ):
             clinic_norms[entry.clinic].append(entry.norm)
-    norms = [sorted(values)[len(values) // 2] for values in clinic_norms.values()]
+    norms = [
+        sorted(values)[len(values) // 2] if len(values) > 1 else values[0] for values in clinic_norms.values()
+    ]
     is_small = len(norms) < _MIN_MEDIAN_COUNT
     previous = lineage_norm or (network_norm if is_small else 0.0)
     if not norms:

@@ -2,12 +2,13 @@
 
 import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from functools import cache
 
 import msgspec
 
 from peermoe.blobs.plan import (
+    MAX_SMALL_CONTRIBUTION_BYTES,
     ROOT_COUNT,
     BlobSource,
     MergePlan,
@@ -86,10 +87,12 @@ def plan_reduction(
     return build_reduction(terms, roots, fan_in, sum_size, batches)
 
 
-def start_sums(context: Context, nodes: Iterable[SumNode], started_count: int = 0) -> None:
-    """Have each node's first reducer start, except for the first `started_count`, and authorise all."""
+def start_sums(
+    context: Context, nodes: Iterable[SumNode], started_count: int = 0, started_names: Container[str] = ()
+) -> None:
+    """Authorise all nodes, and have the first reducer of each after the first `started_count` start."""
     for index, node in enumerate(nodes):
-        if index >= started_count:
+        if index >= started_count and node.reducers[0].name not in started_names:
             context.outbox.send_message(node.reducers[0].name, StartSum(node))
         _authorise_batches(context, node)
 
@@ -217,7 +220,9 @@ class AttemptRegistry:
 
     def start_attempt(self, plan: MergePlan, roots: Sequence[str], early_count: int = 0) -> Attempt:
         """The roots have already requested the first `early_count` partial sums."""
-        start_sums(self._context, plan.root.children, early_count)
+        # A root starts small sums with its plan. With large ones, the plan may wait for a slot.
+        is_small = self._context.codec.typical_size <= MAX_SMALL_CONTRIBUTION_BYTES
+        start_sums(self._context, plan.root.children, early_count, roots if is_small else ())
         attempt = Attempt(self._context, self._times, plan, roots)
         self._attempts[attempt.plan_hash] = attempt
         return attempt

@@ -11,10 +11,12 @@ from msgspec.structs import replace
 
 from peermoe.blobs.merge_rule import (
     MergeInput,
+    MergeScale,
     NormHistory,
     advance_history,
     compute_coefficients,
     compute_present_share,
+    measure_scale,
 )
 from peermoe.blobs.plan import ROOT_COUNT, BlobSource, MergePlan, Term
 from peermoe.blobs.step_feed import compute_topic
@@ -35,6 +37,7 @@ from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.key_shares import needs_further_keeper, request_share
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
+from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import MergedContribution, VersionCommitted
 from peermoe.ledger.seals import MIN_COEFFICIENT, blocks_fold
 from peermoe.ledger.state import Version
@@ -45,6 +48,8 @@ from peermoe.protocol.control import Merged, MergeFailed, MergeResult, Replicate
 
 _MAX_PLANS = 4
 _MAX_PARENT_SOURCES = 3
+# Early seals share one weighing of their lineage, until its saved contributions have grown by this factor.
+_REWEIGHING_RATIO = 1.25
 
 
 @dataclass
@@ -107,6 +112,8 @@ class MergeTracker:
         # lineage -> until when its authors may replace lost holders, or it waits for space; and what follows
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
         self._early = EarlyBatches(context)
+        # lineage -> the round and the number of saves of its last early weighing, and the result
+        self._early_scales: dict[int, tuple[int, int, MergeScale]] = {}
         self._checked_absences: set[str] = set()
 
     def list_awaited_clinics(self) -> set[str]:
@@ -148,11 +155,18 @@ class MergeTracker:
         held = list_openable_contributions(
             context, lineage, pending.keys() - identities, context.fleet.is_reachable
         )
-        merge_count = self._state.get_head(lineage).merge_count
+        if not held:
+            return
         held_ids = {item.pending.record.contribution_id for item in held}
-        others = [item.build_merge_input(merge_count) for key, item in pending.items() if key not in held_ids]
-        others += [MergeInput(clinic, count, 0.0, 0) for clinic, count in list_absent_counts().items()]
-        terms, roots = self._weigh_contributions(lineage, held, 1.0, others)[0], self._choose_roots(lineage)
+        clinics = {item.pending.record.clinic for item in held}
+        others = [
+            item for key, item in pending.items() if item.record.clinic in clinics and key not in held_ids
+        ]
+        scale = self._estimate_scale(lineage, list_absent_counts)
+        terms, roots = (
+            self._weigh_contributions(lineage, held, 1.0, scale, others)[0],
+            self._choose_roots(lineage),
+        )
         nodes = plan_batches(context, lineage, terms, roots)
         self._early.add_batches(lineage, nodes)
         start_sums(context, nodes)
@@ -160,12 +174,31 @@ class MergeTracker:
             for root in roots:
                 context.outbox.send_message(root, message)
 
+    def _estimate_scale(
+        self, lineage: int, list_absent_counts: Callable[[], Mapping[str, int]]
+    ) -> MergeScale:
+        state, pending = self._state, self._state.lineages[lineage].pending
+        known = self._early_scales.get(lineage)
+        if (
+            known
+            and known[0] == state.round_number
+            and known[1] <= len(pending) < _REWEIGHING_RATIO * known[1]
+        ):
+            return known[2]
+        merge_count = state.get_head(lineage).merge_count
+        inputs = [item.build_merge_input(merge_count) for item in pending.values()]
+        inputs += [MergeInput(clinic, count, 0.0, 0) for clinic, count in list_absent_counts().items()]
+        scale = measure_scale(inputs, state.get_norm_context(lineage))
+        self._early_scales[lineage] = state.round_number, len(pending), scale
+        return scale
+
     def _choose_roots(self, lineage: int) -> list[str]:
         holders = self._context.placement.list_first_holders(lineage)
         return self._context.placement.complete_roots(holders, self._registry.list_full_roots())
 
     def start_merge(self, lineage: int, saved_share: float = 1.0) -> None:
         """`saved_share` is the share of the expected examples that is saved. It scales every coefficient."""
+        self._early_scales.pop(lineage, None)
         self._send_plan(_Request(lineage, saved_share, self._early.list_latecomers(lineage)))
 
     def _await_author_copies(self, request: _Request) -> bool:
@@ -367,16 +400,25 @@ class MergeTracker:
         lineage: int,
         mergeable: list[HeldContribution],
         saved_share: float,
-        others: Sequence[MergeInput] = (),
+        scale: MergeScale | None = None,
+        others: Sequence[Pending] = (),
     ) -> tuple[list[Term], dict[str, float], NormHistory]:
-        """Return the terms, the clip factors and the next history. `others` are only weighed."""
+        """Return the terms, the clip factors and the next history.
+
+        For a part of a merge, `scale` is the whole merge's, and `others` are the same clinics' other saves.
+        """
         merge_count = self._state.get_head(lineage).merge_count
         inputs = [held.pending.build_merge_input(merge_count) for held in mergeable]
         norm_context = self._state.get_norm_context(lineage)
-        coefficients = compute_coefficients([*inputs, *others], norm_context)
+        scale = scale or measure_scale(inputs, norm_context)
+        all_inputs = inputs + [item.build_merge_input(merge_count) for item in others]
+        coefficients = compute_coefficients(all_inputs, norm_context, scale=scale)
         del coefficients[len(inputs) :]
         # The ledger records exactly the float32 value that the reducers multiply by.
-        values = array("f", [min(max(saved_share * item.value, MIN_COEFFICIENT), 1) for item in coefficients])
+        scaled = [saved_share * item.value for item in coefficients]
+        if min(scaled) < MIN_COEFFICIENT or max(scaled) > 1:
+            scaled = [min(max(value, MIN_COEFFICIENT), 1) for value in scaled]
+        values = array("f", scaled)
         clipped = {
             held.pending.record.contribution_id: coefficient.clip_factor
             for held, coefficient in zip(mergeable, coefficients, strict=True)
@@ -388,7 +430,7 @@ class MergeTracker:
             held.create_term(value, has_buffers and entry.staleness > 0 and not entry.is_external)
             for held, value, entry in zip(mergeable, values, inputs, strict=True)
         ]
-        return terms, clipped, advance_history(inputs, norm_context)
+        return terms, clipped, advance_history(inputs, norm_context, scale)
 
     def _exclude_contributions(self, merge: _Merge, unavailable: Collection[str]) -> None:
         """If one is on the cut-off side of a partition, exclude all there: each would use up a plan."""
