@@ -117,6 +117,27 @@ def test_long_backlog_reaches_a_follower_only_after_the_last_merge_and_without_r
     assert take_versions(0.0, False) == [(0, version) for version in range(1, 41)]
 
 
+def test_slow_downlink_gets_unfollowed_heads_during_the_merges_unless_it_uploads():
+    context = create_context(1000)
+    slow_names = {name for name, member in context.fleet.members.items() if member.downlink_mbps == 25}
+    uploading_name = min(slow_names)
+
+    def list_recipients(elapsed_s):
+        context.fleet.now += elapsed_s
+        context.heads.flush_heads(is_merging=True, filter_saved=lambda names: names - {uploading_name})
+        messages = context.outbox.take_output().messages
+        return {name for name, batch in messages.items() if Heads in map(type, batch)}
+
+    context.heads._get_step_size = lambda _: 60_000
+    for _ in range(10):
+        commit_version(context, 0)
+    assert list_recipients(0.3) == set()
+    commit_version(context, 0)
+    assert list_recipients(0.1) == set()
+    assert list_recipients(0.2) == slow_names - {uploading_name}
+    assert list_recipients(0.3) == set()
+
+
 def test_returning_clinic_gets_the_steps_of_twelve_merges_and_a_new_process_every_head():
     context = create_context(5)
     for _ in range(20):

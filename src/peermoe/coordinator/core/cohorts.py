@@ -123,6 +123,8 @@ def move_clinics(context: Context, expert: int, lineage: int, clinics: Sequence[
     for clinic in clinics:
         context.placement.leave_group(clinic, context.state.get_lineage(clinic, expert))
     context.outbox.append_record(ClinicsMoved(expert=expert, lineage=lineage, clinics=tuple(clinics)))
+    for member in filter(None, map(context.fleet.members.get, clinics)):
+        context.heads.follow_experts(member, member.followed)
 
 
 def _list_revoked_moves(state: LedgerState) -> list[Move]:

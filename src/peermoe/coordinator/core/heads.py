@@ -9,6 +9,7 @@ from itertools import compress, filterfalse
 import msgspec
 
 from peermoe.blobs.update_codec import UpdateCodec
+from peermoe.config import BYTES_PER_MEGABIT
 from peermoe.coordinator.core.fleet import Fleet, Member
 from peermoe.coordinator.core.holdings import Holdings
 from peermoe.coordinator.core.outbox import Outbox
@@ -28,7 +29,12 @@ _EARLY_FRAMES_PER_BROADCAST = 2
 _MERGING_PERIOD_COUNT = 3
 # Up to this many unsent heads all join a follower's frame, which may save it the broadcast's.
 _MAX_UNFILTERED_COUNT = 32
+# While merges are running, a clinic gets the unsent heads once their steps would fill its downlink for this
+# long, in at most this many frames a period. A slow link then has few of them left after the last merge.
+_MIN_BACKLOG_S, _BACKLOG_FRAMES_PER_BROADCAST = 0.2, 4
 _MAX_LISTED_HOLDERS = 3
+
+_get_downlink_mbps = operator.attrgetter("downlink_mbps")
 
 
 class HeadPublisher:
@@ -42,12 +48,17 @@ class HeadPublisher:
         self._state = outbox.state
         self._fleet = fleet
         self._holdings = holdings
+        # By lineage, and the reverse.
         self._followers: dict[int, set[str]] = defaultdict(set)
+        self._followed_lineages: dict[str, set[int]] = defaultdict(set)
         # The heads since the last broadcast, and how many of them each clinic has been sent.
         self._log: list[Head] = []
         self._log_experts: list[int] = []
         self._log_lineages: list[int] = []
         self._sent_counts: dict[str, int] = {}
+        # For each length of the log: the steps that an average clinic downloads for it.
+        self._log_megabits = [0.0]
+        self._backlog_checked_at = -math.inf
         # lineage -> its indices in the log
         self._log_indices: dict[int, list[int]] = defaultdict(list)
         # By clinic, the followed heads that it has been sent beyond its count.
@@ -68,12 +79,14 @@ class HeadPublisher:
         self._caught_up: dict[tuple[Head, int], Head] = {}
 
     def follow_experts(self, member: Member, experts: set[int]) -> None:
-        """Replace the experts whose merges the clinic receives at once."""
-        for expert in member.followed - experts:
-            self._followers[expert].remove(member.name)
-        for expert in experts - member.followed:
-            self._followers[expert].add(member.name)
-        member.followed = experts
+        """Replace the experts whose merges the clinic receives at once. Repeat it after a move."""
+        name, previous = member.name, self._followed_lineages[member.name]
+        lineages = set(self._state.iterate_lineages(name, experts))
+        for lineage in previous - lineages:
+            self._followers[lineage].remove(name)
+        for lineage in lineages - previous:
+            self._followers[lineage].add(name)
+        member.followed, self._followed_lineages[name] = experts, lineages
 
     def describe_head(self, lineage: int) -> Head:
         expert, head = self._state.lineages[lineage].expert, self._state.get_head(lineage)
@@ -132,15 +145,14 @@ class HeadPublisher:
     def publish_head(
         self, lineage: int, clinics: Iterable[str] | None = None, working_roots: Iterable[str] = ()
     ) -> None:
-        """Announce a new head: first to `clinics`, by default its expert's followers, and soon to all.
+        """Announce a new head: first to `clinics`, by default its followers, and soon to all.
 
         `working_roots` will have it by the time that a download from its holders has timed out.
         """
         expert = self._state.lineages[lineage].expert
         head = self.describe_head(lineage)
         if clinics is None:
-            followers = self._fleet.members if expert == SHARED else self._followers[expert]
-            self._due_followers.update(self._filter_members(followers, head))
+            self._due_followers.update(self._fleet.members if expert == SHARED else self._followers[lineage])
         else:
             self._urgent_clinics.update(self._filter_members(clinics, head))
         # These then download the step while the requests of the followers are on their way to them.
@@ -149,6 +161,8 @@ class HeadPublisher:
         self._log.append(_add_holders(head, self._fleet.list_peers(working_roots)))
         self._log_experts.append(expert)
         self._log_lineages.append(lineage)
+        megabits = head.step_size / BYTES_PER_MEGABIT / len(self._state.list_lineages(expert))
+        self._log_megabits.append(self._log_megabits[-1] + megabits)
         now, period_s = self._fleet.now, self._get_broadcast_period_s()
         self._broadcast_at = min(self._broadcast_at, now + period_s)
         self._early_frame_at = min(self._early_frame_at, now + period_s / _EARLY_FRAMES_PER_BROADCAST)
@@ -182,9 +196,12 @@ class HeadPublisher:
         self._send_heads(member.name, heads)
 
     def flush_heads(
-        self, filter_merged: Callable[[set[str]], set[str]] = set, is_merging: bool = False
+        self,
+        filter_merged: Callable[[set[str]], set[str]] = set,
+        is_merging: bool = False,
+        filter_saved: Callable[[set[str]], set[str]] = set,
     ) -> None:
-        """Call this once before each output. `filter_merged` returns the clinics that await no merge."""
+        """Call this once before each output. The filters keep the clinics that await no merge or no save."""
         now = self._fleet.now
         self._described.clear()
         self._caught_up.clear()
@@ -205,20 +222,39 @@ class HeadPublisher:
             # The last merge's followers go first, and the next flush broadcasts.
             self._broadcast_at = now
         self._was_merging = is_merging
-        for clinic in self._fleet.members if is_broadcast else sorted(self._urgent_clinics):
+        if is_merging and not is_broadcast:
+            # Downloads would delay the acknowledgements of a clinic's uploads.
+            self._urgent_clinics |= filter_saved(self._find_backlogged_clinics())
+        members = self._fleet.members
+        for member in sorted(members.values(), key=_get_downlink_mbps) if is_broadcast else ():
+            self.send_pending(member.name)
+        for clinic in sorted(self._urgent_clinics):
             self.send_pending(clinic)
         for clinic in sorted(due):
-            self._send_followed(self._fleet.members[clinic])
+            self._send_followed(members[clinic])
         self._due_followers -= due
         self._urgent_clinics.clear()
         if is_broadcast:
             self._log, self._log_experts, self._log_lineages, self._sent_counts = [], [], [], {}
+            self._log_megabits = [0.0]
             self._broadcast_at = self._early_frame_at = math.inf
             for container in (self._due_followers, self._log_indices, self._sent_followed):
                 container.clear()
             for lineage in self._histories.keys() - self._state.lineages.keys():
                 del self._histories[lineage]
         self._described.clear()
+
+    def _find_backlogged_clinics(self) -> set[str]:
+        now, megabits, sent_counts = self._fleet.now, self._log_megabits, self._sent_counts
+        interval_s = self._get_broadcast_period_s() / _BACKLOG_FRAMES_PER_BROADCAST
+        if not self._log or now < self._backlog_checked_at + interval_s:
+            return set()
+        self._backlog_checked_at = now
+        return {
+            name
+            for name, member in self._fleet.members.items()
+            if megabits[-1] - megabits[sent_counts.get(name, 0)] >= _MIN_BACKLOG_S * member.downlink_mbps
+        }
 
     def _filter_members(self, clinics: Iterable[str], head: Head) -> list[str]:
         assignments, expert, root = self._state.assignments, head.expert, dict[int, int]()

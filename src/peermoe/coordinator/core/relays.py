@@ -69,8 +69,10 @@ class RelayTree:
         # Two holders share the uploads.
         if best_mbps < 2 * holder_mbps and count * best_mbps <= 4 * holder_mbps:
             return ()
-        chosen = heapq.nlargest(count, fastest, key=lambda relay: _rank_gateway(lineage, relay.name))
-        return tuple(self._fleet.list_peers(relay.name for relay in chosen))
+        ranked = sorted(
+            [relay.name for relay in fastest], key=_get_gateway_ranks(lineage).__getitem__, reverse=True
+        )
+        return tuple(self._fleet.list_peers(ranked[:count]))
 
     def choose_fallback_relays(self, clinic: str) -> list[Peer]:
         """Return live relays that may have downloaded a version before its holders failed, others each time.
@@ -148,9 +150,17 @@ class RelayTree:
             self._backups[name] = backup
 
 
-@lru_cache(maxsize=1 << 16)
-def _rank_gateway(lineage: int, name: str) -> bytes:
-    return blake2s(f"{lineage}/{name}".encode()).digest()
+class _GatewayRanks(dict[str, bytes]):
+    """By relay, for one lineage. A lookup needs no Python call."""
+
+    def __init__(self, lineage: int) -> None:
+        self._lineage = lineage
+
+    def __missing__(self, name: str) -> bytes:
+        return self.setdefault(name, blake2s(f"{self._lineage}/{name}".encode(), digest_size=8).digest())
+
+
+_get_gateway_ranks = lru_cache(maxsize=1 << 10)(_GatewayRanks)
 
 
 def _assign_relays(relays: list[Member], loads: Counter[str], count: int) -> list[str]:
