@@ -3,6 +3,8 @@
 import itertools
 from unittest import mock
 
+import pytest
+
 from peermoe.blobs.store import Pin
 from peermoe.clinic.report_delay import ReportDelay
 from peermoe.config import RoundConfig
@@ -11,6 +13,7 @@ from peermoe.coordinator.core import events
 from peermoe.coordinator.core.replicas import ReplicaIndex
 from peermoe.ledger.log import BatchLog
 from peermoe.ledger.records import ContributionSaved
+from peermoe.masking.shares import get_key_hint
 from peermoe.matching.protocol import MatchReport
 from peermoe.protocol import control
 from peermoe.runtime.tasks import TaskOwner
@@ -127,6 +130,53 @@ def test_choice_of_holders_skips_no_peer_of_an_avoided_domain():
         names = placement.choose_further_peers(4, ["c0", "c1", "c2"])
     assert len({network.domains[name] for name in names[:3]}) == 3
     assert rank_peer.call_count < 20
+
+
+def test_return_of_a_peer_leaves_the_groups_that_have_every_domain_unchanged():
+    network = MaskedNetwork(30, domains=["north", "south", "west"] * 10)
+    placement = network.machine._context.placement
+    holders = placement.rank_holders("c0", 0)
+    name = max(set(network.names) - {"c0", *placement._groups[0][0].candidates})
+    network.set_liveness(name, False)
+    network.set_liveness(name, True)
+    with mock.patch.object(placement, "_set_candidates", side_effect=AssertionError):
+        assert placement.rank_holders("c0", 0) == holders
+
+
+def test_third_key_share_is_requested_only_after_the_peak_of_a_large_round():
+    network = MaskedNetwork(180, domains=["north", "south", "west"] * 60, start_delay_s=0)
+    network.announce_experts(network.names[:9])
+    holders = [peer.name for peer in network.get_latest(control.Assignment)["c0"].holders[0][:3]]
+    hints = tuple(get_key_hint(name.encode().ljust(32)) for name in holders)
+    declaration = network.declare_contribution("c0", holders, key_hints=hints)
+    foreign_position = next(i for i, name in enumerate(holders) if network.domains[name] != "north")
+    network.report_shares("c0", declaration, sorted({0, 1, 2} - {foreign_position}))
+    assert network.list_messages(control.Receipt)
+    network.advance_time(1.5)
+    assert not network.list_messages(control.SendShare)
+    network.advance_time(1.0)
+    assert network.list_messages(control.SendShare)
+
+
+@pytest.mark.parametrize(("forecast", "is_sealed"), [([1], True), ([0], False), (None, False)])
+def test_missing_intent_delays_only_the_lineages_of_its_forecast(forecast, is_sealed):
+    network = MaskedNetwork(101)
+    authors, (*others, last) = network.names[:9], network.names
+    network.announce_experts([], users=authors, next_authors=authors, names=others)
+    network.send_messages(last, control.Intent(1, {}, [], {1: 10}, forecast))
+    network.open_next_round()
+    network.announce_experts(authors, names=others)
+    network.save_contributions(authors)
+    assert bool(network.list_messages(control.Merge)) == is_sealed
+
+
+def test_opening_reaches_the_slowest_author_first():
+    network = MaskedNetwork(config=RoundConfig(interval_s=10))
+    network.announce_experts([])
+    network.open_next_round()
+    network.machine._context.fleet.members["c4"].trained_s, network.messages = 1.0, []
+    network.advance_time(10)
+    assert network.list_messages(control.RoundOpen)[0][0] == "c4"
 
 
 def test_plan_of_the_largest_lineage_leaves_before_further_lineages_are_sealed():

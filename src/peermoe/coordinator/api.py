@@ -20,7 +20,7 @@ from peermoe.coordinator.release_api import ReleaseApi
 from peermoe.coordinator.replacement_api import ReplacementApi
 from peermoe.coordinator.service import UNCONFIRMED_EPOCH, CoordinatorService
 from peermoe.coordinator.token_api import LedgerTokenStore
-from peermoe.durations import HTTP_TIMEOUT_S, POLL_S
+from peermoe.durations import HTTP_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.content import create_json_response, decode_body, decode_query
 from peermoe.http_api.operations import Operation
@@ -32,6 +32,8 @@ from peermoe.model.protocol import SHARED
 from peermoe.protocol.reports import FleetView, RoundResult, Status
 
 _PAGE_BYTES = 256 << 10
+# A record takes 5 us to encode, so a longer page waits for the merges of a large fleet's round.
+_MAX_PEAK_RECORD_COUNT = 500
 
 
 class _Page(msgspec.Struct):
@@ -153,7 +155,9 @@ class CoordinatorApi:
         query = decode_query(request, _StatusQuery)
         if query.check_leader:
             self._service.leader_watch.request_check()
-        status = await self._confirm_status() if query.confirm else self._monitor.build_status()
+        status = (
+            await self._confirm_status() if query.confirm else self._monitor.build_status(may_be_stale=True)
+        )
         if query.exact_bytes:
             status.server_bytes = self._service.meter.count_bytes()
         return create_json_response(status)
@@ -162,6 +166,10 @@ class CoordinatorApi:
     async def _get_records(self, request: web.Request) -> web.Response:
         after = decode_query(request, _Page).after
         records = await self._service.read_records(after, _PAGE_BYTES)
+        if len(records) > _MAX_PEAK_RECORD_COUNT:
+            await self._service.get_sessions().flushed.wait_until(
+                self._service.get_core().is_past_peak, STALL_S
+            )
         return create_json_response({"records": [msgspec.Raw(encode_record_json(*pair)) for pair in records]})
 
     @Operation(

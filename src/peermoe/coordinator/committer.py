@@ -11,7 +11,16 @@ from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.ledger_driver import LedgerDriver
 from peermoe.coordinator.sessions import Delivery, Sessions, has_welcome, is_output_deferrable
 from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S
-from peermoe.ledger.records import BatchSealed, ContributionSaved, Record, RoundOpened, VersionCommitted
+from peermoe.ledger.records import (
+    BatchSealed,
+    ContributionSaved,
+    HoldersChanged,
+    KeyShareAssigned,
+    Record,
+    RoundOpened,
+    TrainersChanged,
+    VersionCommitted,
+)
 from peermoe.protocol.reports import RoundResult
 from peermoe.runtime.crash_points import CrashPoint, armed_points, reach_crash_point
 from peermoe.runtime.tasks import Signal, TaskOwner
@@ -27,7 +36,9 @@ _MIN_FLUSH_PAUSE_S, _MAX_FLUSH_PAUSE_S = 0.003, 2 * TICK_S
 _MAX_SAVE_DELAY_S, _MAX_DELAYED_SAVE_COUNT = 5 * TICK_S, 64
 # Up to this many commits of these records are in flight at once.
 _MAX_COMMIT_COUNT = 3
-_ROUND_RECORD_TYPES = frozenset({ContributionSaved, BatchSealed, VersionCommitted})
+_ROUND_RECORD_TYPES = frozenset(
+    {ContributionSaved, BatchSealed, VersionCommitted, HoldersChanged, KeyShareAssigned, TrainersChanged}
+)
 
 
 class ModelReplacedError(Exception):
@@ -95,8 +106,10 @@ class Committer:
             pause_s = _compute_flush_pause(view, limiter.is_depleted)
             await asyncio.sleep(max(0.001, started_at + pause_s - self._loop.time()))
             if self.commit_times and self._max_count > 1:
-                # Evenly spaced commits keep the wait for the next one short.
-                due_at = self.commit_times[-1] + min(self._commit_s / self._max_count, TICK_S / 2)
+                # Evenly spaced flushes keep the wait for the next one short.
+                due_at = min(started_at, self.commit_times[-1]) + min(
+                    self._commit_s / self._max_count, TICK_S / 2
+                )
                 await self.committed.wait_for_change(max(due_at - self._loop.time(), 0.0))
             await self.committed.wait_until(
                 lambda: self._taken_count - self.committed_count < self._max_count
@@ -141,6 +154,7 @@ class Committer:
         if records or output.needs_commit:
             await self._commit_records(records)
         await self.committed.wait_until(lambda: self.committed_count == count - 1)
+        self._core.committed_phase = progress.phase
         self._on_commit(records, progress, result)
         for connection, messages in deliveries:
             sessions.deliver_messages(connection, messages)

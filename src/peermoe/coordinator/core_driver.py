@@ -30,6 +30,8 @@ class CoreDriver:
         # Called after an unexpected exception. The state may then have a part of an event, so the epoch ends.
         self.on_failure: Callable[[], None] = lambda: None
         self.has_failed = False
+        # That of the last output whose messages have been sent.
+        self.committed_phase = ""
         self._step = machine.step
         self._archive = archive
         self._first_sequence = self.view.state.sequence
@@ -58,6 +60,14 @@ class CoreDriver:
                 self.has_failed = True
                 self.on_failure()
         raise RefusalError("catching_up", "the coordinator reads the ledger again after an internal error")
+
+    def is_merging(self) -> bool:
+        """Whether the open round has a lineage that is not merged, or whose head has not been sent."""
+        return not {self.view.get_progress().phase, self.committed_phase}.isdisjoint(("saving", "merging"))
+
+    def is_past_peak(self) -> bool:
+        """Whether work for which no round waits may use the event loop."""
+        return not (self.view.is_at_peak() and self.is_merging())
 
     def request_effect(self, event: events.Event, effect_type: type[EffectT]) -> EffectT:
         """For an event that is always answered with one effect of `effect_type`."""

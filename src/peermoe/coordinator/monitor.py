@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from peermoe.coordinator.domain_warnings import list_domain_warnings
 from peermoe.coordinator.service import CoordinatorService
@@ -18,12 +19,20 @@ from peermoe.transport.frames import PROTOCOL_VERSION
 # Between rounds, and while a round needs the event loop.
 _BYTES_MAX_AGE_S_PER_CONNECTION, _BUSY_BYTES_MAX_AGE_S_PER_CONNECTION = 0.001, 0.005
 _MAX_DESTROYED_COUNT = 10
+_COUNTS_MAX_AGE_S_PER_CLINIC = 0.002
+
+
+class _DeficitCounts(NamedTuple):
+    under_replicated_count: int
+    lost_count: int
+    destroyed: list[str]
 
 
 class Monitor:
     def __init__(self, service: CoordinatorService) -> None:
         self._service = service
         self._server_bytes, self._read_at = 0, -math.inf
+        self._deficit_counts, self._counted_at = _DeficitCounts(0, 0, []), -math.inf
 
     def _read_server_bytes(self) -> int:
         """A reading takes a system call per connection, so frequent polls share one."""
@@ -65,9 +74,20 @@ class Monitor:
                     f"protocol version {versions[clinic.name]}, expected {PROTOCOL_VERSION}"
                 )
 
-    def build_status(self) -> Status:
+    def _count_deficits(self, may_be_stale: bool) -> _DeficitCounts:
+        """Each merge and each pause costs the next count a scan, so polls at a round's peak share one."""
+        view, now = self._service.get_view(), asyncio.get_running_loop().time()
+        is_recent = now - self._counted_at < _COUNTS_MAX_AGE_S_PER_CLINIC * view.member_count
+        if not (may_be_stale and is_recent and view.is_at_peak()):
+            lost_count = len(view.list_lost())
+            destroyed = view.list_destroyed()[:_MAX_DESTROYED_COUNT] if lost_count else []
+            self._deficit_counts = _DeficitCounts(len(view.list_under_replicated()), lost_count, destroyed)
+            self._counted_at = now
+        return self._deficit_counts
+
+    def build_status(self, *, may_be_stale: bool = False) -> Status:
         service = self._service
-        view = service.get_view()
+        view, deficits = service.get_view(), self._count_deficits(may_be_stale)
         state, current = view.state, view.get_round()
         live_count, live_inbound_count = view.count_live_clinics()
         expected_count, saved_count = view.count_contributions()
@@ -92,9 +112,9 @@ class Monitor:
             expected_contribution_count=expected_count,
             saved_contribution_count=saved_count,
             unmerged_contribution_count=sum(len(chain.pending) for chain in state.lineages.values()),
-            under_replicated_count=len(view.list_under_replicated()) + len(service.list_ledger_gaps()),
-            lost_count=len(view.list_lost()),
-            destroyed=view.list_destroyed()[:_MAX_DESTROYED_COUNT],
+            under_replicated_count=deficits.under_replicated_count + len(service.list_ledger_gaps()),
+            lost_count=deficits.lost_count,
+            destroyed=deficits.destroyed,
             ledger_loss=describe_loss(loss) if (loss := state.losses.unaccepted) else "",
             retention_limit=state.retention_limit,
             full_model_exchange_bytes=view.clinic_count * 2 * ModelLayout(state.genesis.model).model_bytes,

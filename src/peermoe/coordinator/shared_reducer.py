@@ -163,8 +163,7 @@ class SharedReducer:
         view, now = self._view, asyncio.get_running_loop().time()
         if len(view.shared_sample) <= _MAX_CONCURRENT_SAMPLE_SIZE or not (current := view.get_round()):
             return False
-        is_merging = view.get_progress().phase in ("saving", "merging")
-        return is_merging and now + current.elapsed_s < current.seal_deadline
+        return self._core.is_merging() and now + current.elapsed_s < current.seal_deadline
 
     def _collect_update(self, effect: events.CollectSharedUpdate) -> None:
         clinic, offer = effect.clinic, effect.offer

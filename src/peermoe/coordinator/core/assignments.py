@@ -1,12 +1,13 @@
 """Tells authors their holders. Most learn them between rounds, and so connect early and upload at once."""
 
-from collections.abc import Collection, Set
+from collections.abc import Collection, Iterable, Set
 
 from blake3 import blake3
 
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
+from peermoe.ledger.state import LedgerState
 from peermoe.protocol.control import Assignment
 from peermoe.transport.endpoint import Peer
 
@@ -18,6 +19,13 @@ def renew_step_key(context: Context) -> None:
     context.step_key = blake3(repr((state.round, digests)).encode()).digest(8)
 
 
+def map_lineages(
+    state: LedgerState, experts: Iterable[tuple[str, Collection[int]]]
+) -> dict[str, dict[int, int]]:
+    """Return the lineage of each clinic and each of its experts."""
+    return {name: dict(zip(keys, state.iterate_lineages(name, keys), strict=True)) for name, keys in experts}
+
+
 def send_advance_assignments(context: Context, round_number: int, new_names: Set[str]) -> None:
     """Assign the experts that each clinic expects to select. A repeat reaches only those with a change.
 
@@ -25,15 +33,14 @@ def send_advance_assignments(context: Context, round_number: int, new_names: Set
     """
     state, authors = context.state, context.authors
     certain_lineages = authors.admit_in_advance(round_number)
-    for clinic, experts in authors.list_forecasts(round_number):
-        lineages = dict(zip(experts, state.iterate_lineages(clinic, experts), strict=True))
-        holders = {expert: context.placement.rank_holders(clinic, key) for expert, key in lineages.items()}
-        undecided = [expert for expert, key in lineages.items() if key not in certain_lineages]
+    forecasts = map_lineages(state, authors.list_forecasts(round_number))
+    for clinic, holders in context.placement.assign_holders(forecasts).items():
+        undecided = [expert for expert, key in forecasts[clinic].items() if key not in certain_lineages]
         member = context.fleet.members[clinic]
         # Such a holder may have another key.
         names = (peer.name for peers in holders.values() for peer in peers)
         if holders and not (
-            is_assignment_current(member, round_number, holders, undecided, experts)
+            is_assignment_current(member, round_number, holders, undecided, holders)
             and new_names.isdisjoint(names)
         ):
             context.heads.send_pending(clinic)
@@ -65,12 +72,11 @@ def is_assignment_current(
     previous = member.assignment
     if previous is None or previous.round != round_number:
         return False
-    return all(
-        expert in holders
-        and holders[expert][:ROOT_COUNT] == previous.holders.get(expert, [])[:ROOT_COUNT]
-        and (expert in undecided) == (expert in previous.undecided_experts)
-        for expert in experts
-    )
+    for expert in experts:
+        peers, sent_peers = holders.get(expert), previous.holders.get(expert, [])
+        if peers is not sent_peers and (peers is None or peers[:ROOT_COUNT] != sent_peers[:ROOT_COUNT]):
+            return False
+    return set(undecided).symmetric_difference(previous.undecided_experts).isdisjoint(experts)
 
 
 def send_assignment(

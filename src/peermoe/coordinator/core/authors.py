@@ -44,7 +44,7 @@ class AuthorAdmission:
         self._full_lineages: dict[str, list[int]] = {}
         # clinic -> the experts that it must train for leftover work
         self._recruits: dict[str, list[int]] = {}
-        self._admitted_lineages: set[int] = set()
+        self.admitted_lineages: set[int] = set()
         # A round, and the lineages whose authors upload in it without waiting for each other's intents.
         self._advance_admission = 0, frozenset[int]()
         # By lineage, until it has enough of them.
@@ -95,7 +95,7 @@ class AuthorAdmission:
     def start_round(self, is_training: bool, is_resumed: bool) -> None:
         """The unsealed contributions of a resumed round have their other authors already."""
         admitted_round, lineages = self._advance_admission
-        self._admitted_lineages = set(lineages) if admitted_round == self._state.round_number else set()
+        self.admitted_lineages = set(lineages) if admitted_round == self._state.round_number else set()
         self._waiting_authors.clear()
         self._is_training, self._recruits = is_training, {}
         self._min_author_count = self.get_min_count()
@@ -119,7 +119,7 @@ class AuthorAdmission:
             extra_count = min(previous_counts[terms[0].sequence], _MAX_EXTRA_RECRUIT_COUNT)
             self._recruitment_counts[terms[0].sequence] = previous_counts[terms[0].sequence] + 1
             count = self._min_author_count + extra_count - len(_list_authors(terms))
-            for name in self._choose_recruits(lineage, terms, expected[lineage], max(count, 0)):
+            for name in self._choose_recruits(lineage, terms, expected[lineage], count) if count > 0 else ():
                 self._recruits.setdefault(name, []).append(self._state.lineages[lineage].expert)
 
     def can_complete_leftovers(self) -> bool:
@@ -139,7 +139,11 @@ class AuthorAdmission:
         """Return those of `experts` that the round's opening lets the clinic train."""
         if not self._is_training:
             return list(filter(self.list_required_experts(clinic).__contains__, experts))
-        omitted = self._omitted_lineages.union(self._full_lineages.get(clinic, ()))
+        omitted = self._omitted_lineages
+        if clinic in self._full_lineages:
+            omitted = omitted.union(self._full_lineages[clinic])
+        if not omitted:
+            return list(experts)
         is_omitted = map(omitted.__contains__, self._state.iterate_lineages(clinic, experts))
         return list(compress(experts, map(operator.not_, is_omitted)))
 
@@ -162,32 +166,36 @@ class AuthorAdmission:
 
     def list_users(self, expert: int) -> dict[int, list[str]]:
         """Return by lineage the clinics that route notes to the expert, or have not reported their usage."""
-        state, users = self._state, defaultdict(list)
-        for name in sorted(state.list_clinics() - state.excluded_clinics.keys()):
-            member = self._fleet.members.get(name)
-            if member is None or find_usage(member, expert) is not False:
-                users[state.get_lineage(name, expert)].append(name)
+        state, members, users = self._state, self._fleet.members, defaultdict(list)
+        names = [name for name, member in members.items() if not member.usage or expert in member.usage]
+        names = [name for name in names if find_usage(members[name], expert) is not False]
+        clinics = state.list_clinics() - state.excluded_clinics.keys()
+        for name in sorted(clinics.intersection(names) | clinics.difference(members)):
+            users[state.get_lineage(name, expert)].append(name)
         return users
 
     def accepts_late_work(self, lineage: int) -> bool:
         """Whether a batch can follow a contribution that has had no assignment."""
         return (
-            lineage in self._admitted_lineages
+            lineage in self.admitted_lineages
             or bool(self.list_unsealed_contributions(lineage))
             or len(self.list_users(self._state.lineages[lineage].expert)[lineage]) >= MIN_TERM_COUNT
         )
 
     def add_author(self, clinic: str, lineage: int) -> list[str]:
         """Return the authors that this one admits, itself included. The others wait."""
-        if lineage in self._admitted_lineages:
+        if lineage in self.admitted_lineages:
             return [clinic]
         self._waiting_authors[lineage].add(clinic)
         saved = _list_authors(self.list_unsealed_contributions(lineage))
         min_count = MIN_TERM_COUNT if saved else self._min_author_count
         if len(self._waiting_authors[lineage] | saved) < min_count:
             return []
-        self._admitted_lineages.add(lineage)
+        self.admitted_lineages.add(lineage)
         return sorted(self._waiting_authors.pop(lineage))
+
+    def list_waiting_lineages(self) -> Collection[int]:
+        return self._waiting_authors.keys()
 
     def take_waiting_authors(self) -> list[tuple[str, int]]:
         """Return each one's name and lineage. Call once no further author is awaited."""

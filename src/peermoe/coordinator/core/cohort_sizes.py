@@ -38,14 +38,14 @@ def list_corrections(context: Context, user_counts: Counter[int]) -> Iterator[Mo
             user_counts[lineage] < min_count or context.state.lineages[lineage].pending
             for lineage in candidates
         )
-        if may_be_small and (move := _find_correction(context, expert, candidates)):
+        if may_be_small and (move := _find_correction(context, expert, candidates, min_count)):
             yield move
 
 
-def _find_correction(context: Context, expert: int, lineages: list[int]) -> Move | None:
+def _find_correction(context: Context, expert: int, lineages: list[int], min_count: int) -> Move | None:
     """A cohort that is too small joins the largest other, unless its leftover work needs that one's users."""
     authors = context.authors
-    users, min_count = authors.list_users(expert), authors.get_min_count()
+    users = authors.list_users(expert)
     ranked = sorted(lineages, key=lambda lineage: len(users[lineage]))
     drained = []
     for lineage in ranked:

@@ -174,16 +174,20 @@ class CoordinatorMachine:
             self._repaired_at = self._fleet.now
             self._fleet.update_isolation()
             self._fleet.domains.record_availability()
-            self._repairer.repair_holdings(merging_lineages)
+            is_at_peak = self._scheduler.is_at_peak()
+            self._repairer.repair_holdings(merging_lineages, is_at_peak)
             rollbacks.replace_lost_heads(self._context, self._repairer, merging_lineages)
             # An empty version would hide who has contributed to a round that is still to be resumed.
             renumber_heads(self._context, self._repairer, may_commit=not self._state.is_round_open)
             update_retention(self._context)
-            self._surplus.release_surplus(self._scheduler.attempts.list_experts())
+            if not is_at_peak:
+                self._surplus.release_surplus(self._scheduler.attempts.list_experts())
             self._complete_departures()
         current = self._scheduler.round
         self._context.heads.flush_heads(
-            current.filter_merged if current else set, phase in ("saving", "merging")
+            current.filter_merged if current else set,
+            phase in ("saving", "merging"),
+            current.filter_saved if current else set,
         )
         output, has_further_work = self._context.outbox.take_output(), bool(current and current.has_due_seals)
         self._effects.append(events.Commit(output, self._closed_round, has_further_work))

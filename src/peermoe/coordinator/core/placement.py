@@ -9,10 +9,9 @@ import heapq
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from hashlib import blake2s
-from operator import attrgetter
 from typing import NamedTuple
 
 from peermoe.blobs.mask_sums import get_masked_shape
@@ -63,7 +62,8 @@ _WITNESS_COST_S_PER_CLINIC = 0.002
 
 # A peer's cost, a tie-breaker and its name.
 _Rank = tuple[float, bytes, str]
-_get_name = attrgetter("name")
+# A group's candidates in one order, and their names. Without names, one of them cannot hold.
+_Ranking = tuple[list[Peer], frozenset[str] | None]
 
 
 class _Work(NamedTuple):
@@ -86,12 +86,15 @@ class _Group:
     candidates: list[str] = field(default_factory=list)
     # The candidates as peers, with each holder that receives uploads in front. Empty if outdated.
     rankings: tuple[list[Peer], ...] = ()
+    ranked_names: list[frozenset[str]] = field(default_factory=list)
     members: set[str] = field(default_factory=set)
     # The members that contribute in this round, and the number expected to.
     active: set[str] = field(default_factory=set)
     size: int = 0
     # `Placement._arrival_count` when the candidates were chosen.
     arrival_count: int = 0
+    # `Placement._layout_count` when `rankings` were last found to have every failure domain, or -1.
+    complete_layout_count: int = -1
 
     @property
     def holders(self) -> list[str]:
@@ -114,6 +117,9 @@ class Placement:
         self._peers: dict[str, Peer] = {}
         # Rises with each peer that may bring a failure domain which a group lacks.
         self._arrival_count = 0
+        # Rises with each new peer, and with each change of a peer's failure domain.
+        self._layout_count = 0
+        self._peer_domains: dict[str, str | None] = {}
         self._update_costs()
 
     def add_peer(self, name: str) -> None:
@@ -121,6 +127,9 @@ class Placement:
         if peer := self._fleet.members[name].peer:
             self._push_peer(name)
             self._arrival_count += bool(self._fleet.domains.declared)
+            if self._peer_domains.get(name, "") != (domain := self._state.domains.by_clinic.get(name)):
+                self._peer_domains[name] = domain
+                self._layout_count += 1
             if self._peers.setdefault(name, peer) != peer:
                 self._peers[name] = peer
                 for group in self._list_groups():
@@ -213,8 +222,32 @@ class Placement:
         Each holder that is not passive is first for an equal part of the group. The list is shared, and must
         not be changed.
         """
-        fleet, group = self._fleet, self.join_group(clinic, lineage)
-        candidates = self._refresh_candidates(group)
+        return self.assign_holders({clinic: {lineage: lineage}})[clinic][lineage]
+
+    def assign_holders(self, lineages: Mapping[str, Mapping[int, int]]) -> dict[str, dict[int, list[Peer]]]:
+        """`rank_holders` for the lineage of each clinic and expert. Each group is checked only once."""
+        fleet, checked_rankings = self._fleet, dict[_Group, list[_Ranking]]()
+        assignments: dict[str, dict[int, list[Peer]]] = {}
+        for clinic, lineages_by_expert in lineages.items():
+            holders = assignments[clinic] = {}
+            rotation = zlib.crc32(clinic.encode())
+            for expert, lineage in lineages_by_expert.items():
+                group = self.join_group(clinic, lineage)
+                if (rankings := checked_rankings.get(group)) is None:
+                    rankings = checked_rankings[group] = self._refresh_rankings(group)
+                peers, names = rankings[rotation % len(rankings)]
+                if names is None or clinic in names:
+                    others = (
+                        peer.name for peer in peers if peer.name != clinic and fleet.can_hold(peer.name)
+                    )
+                    peers = fleet.list_peers(self.separate_shares(fleet.domains.spread_names(others), clinic))
+                holders[expert] = (
+                    self._replace_unreachable_holders(clinic, peers) if fleet.isolated_names else peers
+                )
+        return assignments
+
+    def _refresh_rankings(self, group: _Group) -> list[_Ranking]:
+        fleet, candidates = self._fleet, self._refresh_candidates(group)
         if not group.rankings or len(group.rankings[0]) < 2:
             first, substitutes = candidates[: self._copy_count], candidates[self._copy_count :]
             group.rankings = tuple(
@@ -222,15 +255,24 @@ class Placement:
                 for i in range(self._copy_count)
                 if i >= len(first) or not self._count_faster_holders(first[i], group.work, first)
             )
-        peers = group.rankings[zlib.crc32(clinic.encode()) % len(group.rankings)]
+            group.ranked_names = [frozenset([peer.name for peer in peers]) for peers in group.rankings]
+            group.complete_layout_count = self._layout_count if self._has_all_domains(group) else -1
         # `separate_shares` may have added a substitute, which no refresh of the candidates covers.
-        if peers and (
-            (clinic in fleet.inbound_names and clinic in map(_get_name, peers))
-            or not fleet.can_hold(peers[-1].name)
-        ):
-            others = (peer.name for peer in peers if peer.name != clinic and fleet.can_hold(peer.name))
-            peers = fleet.list_peers(self.separate_shares(fleet.domains.spread_names(others), clinic))
-        return self._replace_unreachable_holders(clinic, peers) if fleet.isolated_names else peers
+        return [
+            (peers, None if peers and not fleet.can_hold(peers[-1].name) else names)
+            for peers, names in zip(group.rankings, group.ranked_names, strict=True)
+        ]
+
+    def _has_all_domains(self, group: _Group) -> bool:
+        """Whether no peer's return can change the group's candidates or their rankings."""
+        domains, count, candidates = self._fleet.domains, self._count_candidates(), set(group.candidates)
+        domain_count = count if None in self._heaps else min(count, len(self._heaps))
+        return (
+            bool(domains.declared)
+            and len(candidates) == count
+            and domains.count_domains(candidates) >= domain_count
+            and all(names == candidates for names in group.ranked_names)
+        )
 
     def separate_shares(self, names: list[str], author: str = "") -> list[str]:
         """Reorder and complete a contribution's candidates, so that each domain gets one key share only."""
@@ -265,9 +307,6 @@ class Placement:
             groups = self._groups[lineage]
             while groups and not groups[-1].members:
                 self._change_loads(groups.pop(), {})
-
-    def list_divided_lineages(self) -> list[int]:
-        return [lineage for lineage, groups in self._groups.items() if len(groups) > 1]
 
     def list_group_members(self, lineage: int) -> list[set[str]]:
         return [group.members for group in self._groups.get(lineage, ())]
@@ -471,10 +510,11 @@ class Placement:
 
     def _refresh_candidates(self, group: _Group) -> list[str]:
         fleet, candidates = self._fleet, group.candidates
+        is_complete = bool(group.rankings) and group.complete_layout_count == self._layout_count
         if (
             len(candidates) < self._count_candidates()
             or not fleet.can_accept(*candidates)
-            or group.arrival_count != self._arrival_count
+            or (group.arrival_count != self._arrival_count and not is_complete)
             or fleet.domains.needs_other_domain(candidates[:2])
         ):
             # A substitute replaces a lost holder, because uploads have already turned to it.

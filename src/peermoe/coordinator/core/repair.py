@@ -67,11 +67,15 @@ class Repairer:
         self._request_counts: Counter[str] = Counter()
         # (expert, contribution id or digest) -> the round since which no clinic has reported that blob
         self._lost_rounds: dict[tuple[int, str], int] = {}
+        # Those with a lost blob in the last pass.
+        self._lost_experts: set[int] = set()
         self._lost_head_times: dict[int, float] = {}
 
-    def repair_holdings(self, merging_lineages: Collection[int]) -> None:
-        self.replicas.update_required_counts()
+    def repair_holdings(self, merging_lineages: Collection[int], is_at_peak: bool = False) -> None:
         deficits = self.replicas.list_deficits()
+        if self.replicas.mark_outdated_counts(deficits):
+            deficits = self.replicas.list_deficits()
+        self._lost_experts = {deficit.blob.expert for deficit in deficits if deficit.is_lost}
         self._request_counts.clear()
         if self._has_link_returned() or self._return_count != self.replicas.return_count:
             # A peer that has returned may be the missing source or target.
@@ -80,7 +84,10 @@ class Repairer:
                 pin: request._replace(next_at=min(request.next_at, next_at), backoff_count=0)
                 for pin, request in self._requests.items()
             }
-        for blob, _, _, count, _ in filter(self.replicas.is_repairable, deficits):
+        for blob, _, _, count, awaits_domain in filter(self.replicas.is_repairable, deficits):
+            # The third holder's report is usually still unread, and each request would delay it further.
+            if is_at_peak and awaits_domain:
+                continue
             # The merge is about to replace that head.
             if not (blob.version and blob.is_merge_input and blob.lineage in merging_lineages):
                 self._repair_blob(blob, count)
@@ -136,12 +143,11 @@ class Repairer:
     def list_lost_heads(self) -> list[int]:
         """Return the lineages whose head has been lost for so long that no clinic will report a copy."""
         now, state = self._fleet.now, self._state
-        experts = {blob.expert for blob, is_lost, *_ in self.replicas.list_deficits() if is_lost}
         previous_times = self._lost_head_times
         self._lost_head_times = {
             lineage: previous_times.get(lineage, now)
             for lineage, chain in state.lineages.items()
-            if chain.expert in experts and not self._awaits_reports()
+            if chain.expert in self._lost_experts and not self._awaits_reports()
             if self.replicas.is_version_lost(lineage, state.get_head(lineage))
         }
         self._request_reports(self._lost_head_times.keys() - previous_times.keys())

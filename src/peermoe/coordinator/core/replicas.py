@@ -99,11 +99,17 @@ class ReplicaIndex:
         """With two domains, a third key share has no place. Those of a whole round can wait for one."""
         return not deficit.awaits_domain or self._fleet.domains.accepting_count >= SHARE_COUNT
 
-    def update_required_counts(self) -> None:
-        """A clinic that finds its disk full or its peers unreachable may have been the only third one."""
-        for deficit in self.list_deficits():
-            if deficit.required_count != self.count_required_copies(deficit.blob):
-                self._unscanned_experts.add(deficit.blob.expert)
+    def mark_outdated_counts(self, deficits: Iterable[Deficit]) -> bool:
+        """A clinic that finds its disk full or its peers unreachable may have been the only third one.
+
+        Return whether the next `list_deficits` will differ for that reason.
+        """
+        self._unscanned_experts.update(
+            item.blob.expert
+            for item in deficits
+            if item.required_count != self.count_required_copies(item.blob)
+        )
+        return bool(self._unscanned_experts)
 
     def list_under_replicated(self) -> list[str]:
         return _describe_deficits(self._list_counted_deficits())

@@ -2,14 +2,15 @@
 
 import math
 import statistics
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass, field
 from functools import partial
+from operator import attrgetter
 
 from peermoe.blobs.merge_rule import compute_present_share
 from peermoe.blobs.plan import ROOT_COUNT
 from peermoe.config import BYTES_PER_MEGABIT
-from peermoe.coordinator.core.assignments import is_assignment_current, send_assignment
+from peermoe.coordinator.core.assignments import is_assignment_current, map_lineages, send_assignment
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member
 from peermoe.coordinator.core.merges import MergeOutcome, MergeTracker
@@ -28,9 +29,11 @@ _MAX_TRAINING_S = 1800.0
 # After this many contributions, the plans of the longest merges leave before further lineages are sealed.
 _MAX_SEALED_COUNT = 1500
 _MIN_CLINICS_PER_RETURNED = 300
-_MIN_CLINICS_PER_MISSING_INTENT = 30
+# For each missing Intent: to seal the groups without that clinic, and the lineages outside its forecast.
+_MIN_CLINICS_PER_MISSING_INTENT, _MIN_CLINICS_PER_FORECAST = 30, 100
 # The share is above a third, so that a failure of that many clinics is still noticed at once.
 _MIN_UNPROBED_COUNT, _MIN_UNPROBED_SHARE, _UNPROBED_S_PER_CLINIC = 200, 0.4, 0.002
+_get_name = attrgetter("name")
 
 
 @dataclass(slots=True)
@@ -98,8 +101,8 @@ class Round:
         # Clinics with a contribution that is neither saved nor withdrawn, and those with none left.
         self._saving: set[str] = set()
         self._saved: set[str] = set()
-        # Clinics whose assignment has changed since it was last sent.
-        self._reassigned: set[str] = set()
+        # Each clinic whose assignment has changed since it was last sent, with the experts that need holders.
+        self._reassigned: dict[str, list[int]] = {}
         # No later round trains, so this one waits for stragglers until its deadline.
         self._is_last = is_last
         self._saving_timer = self.create_timer()
@@ -111,8 +114,8 @@ class Round:
         self._awaiting_merge: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         self._unfinished: set[int] = set()
-        # The clinics that were not awaited at the last check of the seals, and the lineages changed since.
-        self._unawaited: set[str] | None = None
+        # At the last check of the seals: the clinics that were not awaited, and those whose Intent was.
+        self._checked_clinics: tuple[set[str], set[str]] | None = None
         self._changed_lineages: set[int] = set()
         for lineage, chain in self._state.lineages.items():
             if chain.expert >= 0:
@@ -144,23 +147,23 @@ class Round:
         absent, reassigned = self._fleet.absent_names, []
         for clinic in sorted(self._saving - absent):
             participant = self.participants[clinic]
-            replacements = {
-                expert: self._context.placement.rank_holders(clinic, self._state.get_lineage(clinic, expert))
+            if experts := [
+                expert
                 for expert in participant.unsaved
-                if any(peer.name in absent for peer in participant.holders.get(expert, ())[:ROOT_COUNT])
-            }
-            if replacements:
-                participant.holders = participant.holders | replacements
-                self._reassigned.add(clinic)
-                reassigned += [(clinic, expert) for expert in replacements]
+                if not absent.isdisjoint(map(_get_name, participant.holders.get(expert, ())[:ROOT_COUNT]))
+            ]:
+                self._reassigned.setdefault(clinic, []).extend(experts)
+                reassigned += [(clinic, expert) for expert in experts]
                 if not (participant.untrained or clinic in self._late):
                     self._saving_timer.allow_retry(self._fleet.now)
         self.send_assignments()
         return reassigned
 
     def send_assignments(self) -> None:
-        for clinic in sorted(self._reassigned):
+        lineages = map_lineages(self._state, sorted(self._reassigned.items()))
+        for clinic, new_holders in self._context.placement.assign_holders(lineages).items():
             participant = self.participants[clinic]
+            participant.holders |= new_holders
             holders, undecided = participant.holders, sorted(participant.undecided)
             member = self._fleet.members[clinic]
             if not is_assignment_current(member, self.number, holders, undecided, member.example_counts):
@@ -225,6 +228,10 @@ class Round:
         """Return those whose lineages have all finished."""
         return clinics - self._awaiting_merge
 
+    def filter_saved(self, clinics: set[str]) -> set[str]:
+        """Return those that have no upload left."""
+        return clinics - self._saving - self._awaiting_intent
+
     def has_unsaved_work(self, clinic: str) -> bool:
         return clinic in self._saving or clinic not in self.participants
 
@@ -271,7 +278,7 @@ class Round:
                 clinic, participant, self._lineages[self._state.get_lineage(clinic, expert)]
             )
             self._not_serving.add(clinic)
-        participant.holders, participant.undecided = {}, {}
+        participant.holders, participant.undecided, self._reassigned[clinic] = {}, {}, []
         if self._state.genesis.is_masked:
             self._admit_intent(clinic, participant, intent.example_counts)
         else:
@@ -281,10 +288,16 @@ class Round:
     def _admit_intent(self, clinic: str, participant: _Participant, example_counts: dict[int, int]) -> None:
         """A masked contribution is assigned only once its lineage has the authors for a batch."""
         authors, admitted, counts = self._context.authors, [], {}
-        trainable = authors.filter_trainable(clinic, example_counts)
-        for expert, example_count in example_counts.items():
-            lineage = self._state.get_lineage(clinic, expert)
+        trainable, admitted_lineages = (
+            authors.filter_trainable(clinic, example_counts),
+            authors.admitted_lineages,
+        )
+        lineages = self._state.iterate_lineages(clinic, example_counts)
+        for (expert, example_count), lineage in zip(example_counts.items(), lineages, strict=True):
             is_collecting = lineage in self._collecting
+            if is_collecting and lineage in admitted_lineages and expert in trainable:
+                counts[expert] = example_count
+                continue
             is_merged = not is_collecting and self._is_merged(clinic, lineage)
             if is_merged or clinic in self._state.get_head(lineage).authors:
                 counts[expert] = example_count
@@ -303,8 +316,8 @@ class Round:
 
     def _await_contributions(self, clinic: str, participant: _Participant, counts: dict[int, int]) -> None:
         state, entries, unsaved = self._state, [], []
-        for expert, example_count in counts.items():
-            lineage = state.get_lineage(clinic, expert)
+        unassigned, lineages = self._reassigned.setdefault(clinic, []), state.iterate_lineages(clinic, counts)
+        for (expert, example_count), lineage in zip(counts.items(), lineages, strict=True):
             entries.append(entry := self._lineages[lineage])
             entry.weights[clinic] = example_count
             if lineage in self._unfinished:
@@ -317,13 +330,12 @@ class Round:
                 entry.unsaved.add(clinic)
             # What comes too late for this round's merge enters the next.
             if lineage in self._collecting or not self._is_merged(clinic, lineage):
-                participant.holders[expert] = self._context.placement.rank_holders(clinic, lineage)
+                unassigned.append(expert)
         if unsaved:
             participant.untrained.update(unsaved)
             participant.unsaved.update(unsaved)
             self._saving.add(clinic)
         self._add_experts(clinic, participant, entries)
-        self._reassigned.add(clinic)
 
     def handle_decided_contribution(self, clinic: str, message: Declare, is_saved: bool) -> None:
         expert, base_version = message.declaration.expert, message.declaration.base_version
@@ -401,30 +413,27 @@ class Round:
 
     def advance_lineages(self) -> None:
         self.has_due_seals = False
+        # A group is complete only without its new members too.
+        self.send_assignments()
         if self._collecting:
             self._stop_awaiting_stragglers()
         is_overdue, unawaited = self._fleet.now >= self.seal_deadline, self._late | self._fleet.absent_names
         self.has_all_intents = self.has_all_intents or is_overdue or self._awaiting_intent <= unawaited
-        if not self.has_all_intents:
-            # The last intents are usually those of paused clinics, and concern only their own groups.
-            if _MIN_CLINICS_PER_MISSING_INTENT * len(self._awaiting_intent - unawaited) <= len(
-                self.participants
-            ):
-                for lineage in self._context.placement.list_divided_lineages():
-                    if entry := self._collecting.get(lineage):
-                        self._seal_complete_groups(
-                            lineage, (entry.unsaved | self._awaiting_intent) - unawaited
-                        )
+        # The last intents are usually those of paused clinics, and concern only their own groups.
+        missing = set() if self.has_all_intents else self._awaiting_intent - unawaited
+        if _MIN_CLINICS_PER_MISSING_INTENT * len(missing) > len(self.participants):
             return
-        self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
-        if is_overdue or unawaited != self._unawaited:
-            self._unawaited, self._changed_lineages = unawaited, set(self._collecting)
-        due = []
+        if self.has_all_intents:
+            self._decide_authors(self._context.authors.take_waiting_authors(), is_admitted=False)
+        if is_overdue or (unawaited, missing) != self._checked_clinics:
+            self._checked_clinics, self._changed_lineages = (unawaited, missing), set(self._collecting)
+        due, undecided = [], self._list_undecided_lineages(missing)
         for lineage in sorted(self._changed_lineages.intersection(self._collecting)):
-            if is_overdue or not (awaited := self._collecting[lineage].unsaved - unawaited):
+            awaited = self._collecting[lineage].unsaved - unawaited
+            if is_overdue or not (awaited or lineage in undecided):
                 due.append(lineage)
             else:
-                self._seal_complete_groups(lineage, awaited)
+                self._seal_complete_groups(lineage, awaited | missing)
         self._changed_lineages = set(due)
         # A large fleet's pause between flushes is longer too.
         sealed_count, max_count = 0, max(_MAX_SEALED_COUNT, len(self._fleet.members))
@@ -436,6 +445,22 @@ class Round:
             self._seal_lineage(lineage, self._collecting.pop(lineage))
         if self._fleet.now >= self.merge_deadline:
             self._merges.abandon_merges("the merge did not finish by the round's deadline")
+
+    def _list_undecided_lineages(self, missing: set[str]) -> Collection[int]:
+        """Return the lineages that may get a further author with the Intent of one of `missing`."""
+        if not missing:
+            return ()
+        if _MIN_CLINICS_PER_FORECAST * len(missing) > len(self.participants):
+            return self._collecting
+        authors = self._context.authors
+        lineages = {key for key, entry in self._collecting.items() if not entry.weights}
+        for clinic in missing:
+            forecast = self._fleet.members[clinic].assignment
+            if forecast is None or forecast.round != self.number:
+                return self._collecting
+            experts = [*forecast.holders, *authors.list_required_experts(clinic)]
+            lineages.update(self._state.iterate_lineages(clinic, experts))
+        return lineages.union(authors.list_waiting_lineages())
 
     def is_served(self) -> bool:
         if self._unfinished:

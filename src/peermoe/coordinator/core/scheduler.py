@@ -6,7 +6,7 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from peermoe.config import RoundConfig
+from peermoe.config import BYTES_PER_MEGABIT, RoundConfig
 from peermoe.coordinator.core.assignments import renew_step_key, send_advance_assignments
 from peermoe.coordinator.core.attempts import AttemptRegistry
 from peermoe.coordinator.core.capacity import choose_fitting_experts, has_room_to_train
@@ -36,6 +36,8 @@ from peermoe.protocol.reports import RoundResult
 MIN_INBOUND_CLINICS = 3
 # The default deadline is at least this multiple of the last round's median training time.
 _DEADLINE_RATIO = 3
+# Several times the CPU time that a clinic costs in a whole round.
+_PEAK_S_PER_CLINIC = 0.01
 
 
 @dataclass
@@ -152,6 +154,11 @@ class Scheduler:
         if self.round is None:
             return "waiting"
         return "closing" if self._closing else self.round.get_phase()
+
+    def is_at_peak(self) -> bool:
+        """Whether a large fleet's round has just opened, and needs the coordinator's CPU time."""
+        max_peak_s = _PEAK_S_PER_CLINIC * len(self._fleet.members)
+        return bool(self.round and not self._closing and self.round.elapsed_s < max_peak_s)
 
     def list_urgent_clinics(self) -> set[str]:
         """Return the clinics whose failure must be noticed quickly."""
@@ -451,9 +458,14 @@ class Scheduler:
         self.shared_sample, self.unmasking_keys = choose_sample(
             live, record.round, sample_size, self._fleet.domains.declared
         )
-        for member in self._fleet.members.values():
+        # Each frame delays the later ones by about 50 us, and the slowest author decides the round.
+        for member in sorted(self._fleet.members.values(), key=self._estimate_saving_s, reverse=True):
             if member.is_connected:
                 self._send_round_open(self.round, member.name)
+
+    def _estimate_saving_s(self, member: Member) -> float:
+        megabits = len(member.example_counts) * self._context.codec.typical_size / BYTES_PER_MEGABIT
+        return member.trained_s + megabits / member.uplink_mbps
 
     def _send_round_open(self, current: Round, clinic: str, is_rejoin: bool = False) -> None:
         self._context.heads.send_pending(clinic)

@@ -20,8 +20,8 @@ _MIN_SAVED_PER_OMITTED, _MIN_SLOWEST_SAVED_PER_OMITTED, _MIN_CLASS_SAVED_PER_OMI
 _MIN_CLASS_SIZE = 50
 # Their authors are at most one in this many clinics.
 _MAX_OMITTED_CLINIC_RATIO = 50
-# Those clinics get this part of the grace period.
-_OMITTED_GRACE_FRACTION = 1 / 40
+# Those clinics get this part of the grace period, less the time that the remaining seals take anyway.
+_OMITTED_GRACE_FRACTION, _SEALING_S_PER_CLINIC = 1 / 40, 0.00004
 # A clinic is slow if it trains for longer than this multiple of the median, plus the margin.
 _SLOW_RATIO, _SLOW_MARGIN_S = 3, 0.3
 _MAX_BACKOFF_EXPONENT = 6
@@ -93,7 +93,8 @@ class StragglerTimer:
                 <= sum(len(member.example_counts) for member in group if member.name in finished)
                 for group, ratio in budgets
             ):
-                self._omission_deadline = now + _OMITTED_GRACE_FRACTION * self._grace_s
+                sealing_s = _SEALING_S_PER_CLINIC * len(finished)
+                self._omission_deadline = now + _OMITTED_GRACE_FRACTION * self._grace_s - sealing_s
         return now >= self._omission_deadline
 
 

@@ -123,6 +123,9 @@ class CoreView:
             current.is_extended,
         )
 
+    def is_at_peak(self) -> bool:
+        return self._scheduler.is_at_peak()
+
     def count_contributions(self) -> tuple[int, int]:
         """Return the open round's expected and saved contributions."""
         return self._scheduler.round.count_contributions() if self._scheduler.round else (0, 0)
