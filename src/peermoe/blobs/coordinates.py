@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 from peermoe.model.basis import Basis, count_group_sizes, get_basis
 from peermoe.model.factors import Coordinates, Factors, Matrix
 from peermoe.model.layout import Layout
+from peermoe.model.ordinal_basis import OrdinalBasis
 from peermoe.model.protocol import Change, ModelSpec, Vector
-from peermoe.model.ranks import choose_ranks, get_matrix_shape
+from peermoe.model.ranks import choose_ranks, find_ordinal_tensor, get_matrix_shape
 
 Delta = Mapping[str, Change]
 
@@ -42,6 +43,8 @@ class CoordinateLayout:
     def __init__(self, spec: ModelSpec, expert: int, weights: Layout, buffer_names: Collection[str]) -> None:
         self._seed, self._expert, self._weights = spec.seed, expert, weights
         self._ranks = choose_ranks(spec, expert)
+        name = find_ordinal_tensor(spec, expert)
+        self._ordinal_bases = {name: OrdinalBasis(*weights.shapes[name])} if name else {}
         self.shapes: dict[str, tuple[int, ...]] = {}
         self._slices: dict[str, slice] = {}
         self.length = 0
@@ -50,13 +53,15 @@ class CoordinateLayout:
                 (axis, rank), sides = self._ranks[name], list(get_matrix_shape(shape))
                 sides[axis] = min(rank, sides[axis])
                 shape = tuple(sides)
+            elif name in self._ordinal_bases:
+                shape = self._ordinal_bases[name].coordinate_shape
             if math.prod(shape) and name not in buffer_names:
                 self.shapes[name] = shape
                 self._slices[name] = slice(self.length, self.length + math.prod(shape))
                 self.length += math.prod(shape)
 
     def find_basis(self, name: str, generation: int) -> Basis | None:
-        """Return None for a tensor that is its own coordinates."""
+        """Return None for a tensor that is its own coordinates, or that has an `OrdinalBasis`."""
         if name not in self._ranks:
             return None
         shape, (axis, rank) = self._weights.shapes[name], self._ranks[name]
@@ -69,7 +74,7 @@ class CoordinateLayout:
         expected = self._weights.shapes[name] if is_projected else self.shapes[name]
         if tensor.shape != expected:
             raise ValueError(f"tensor {name!r} has shape {tensor.shape}, expected {expected}")
-        if is_projected and (basis := self.find_basis(name, generation)):
+        if is_projected and (basis := self._ordinal_bases.get(name) or self.find_basis(name, generation)):
             tensor = basis.project_matrix(tensor)
         return (multiply_factors(tensor) * self._compute_gains(name)).reshape(-1)
 
@@ -81,7 +86,7 @@ class CoordinateLayout:
         """Add the tensor's change to the contiguous `tensor`, in place."""
         if not (coordinates := self.read_tensor(name, vector)).any():
             return
-        if basis := self.find_basis(name, generation):
+        if basis := self._ordinal_bases.get(name) or self.find_basis(name, generation):
             basis.add_coordinates(coordinates, tensor.reshape(basis.shape))
         else:
             tensor += coordinates

@@ -21,6 +21,7 @@ from peermoe.ledger.records import ModelDescription
 from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.conversion import assign_term_indices, check_replaceable, keeps_weights, list_changes
 from peermoe.model.protocol import ModelSpec
+from peermoe.model.ranks import ORDINAL_OPTION
 from peermoe.model.registry import OPTIONS_TYPES, PACKAGED_MODELS, set_training_options
 
 app = typer.Typer(help="Change the model of a running network.", no_args_is_help=True)
@@ -129,6 +130,9 @@ def _inherit_settings(old: ModelSpec, overrides: dict[str, Any]) -> ModelSetting
         if "revision" in names:
             # It changes how the kept weights are read, so only the operator raises it.
             kept.setdefault("revision", 1)
+        if ORDINAL_OPTION in names:
+            # Another value would convert every routed expert.
+            kept.setdefault(ORDINAL_OPTION, False)
         overrides = overrides | {"options": kept | given}
         # Each label adds a row to these tensors. With the same total size, no row would fit any more.
         fields["expert_bytes"] = 4 * sum(

@@ -13,6 +13,7 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.builtin.column_statistics import TENSOR_PREFIX as COLUMN_PREFIX
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Vector
+from peermoe.model.ranks import find_ordinal_tensor
 from peermoe.model.registry import PACKAGED_MODELS
 from peermoe.model.transformer.options import MODEL_NAME as TRANSFORMER_MODEL
 from peermoe.model.transformer.options import TERM_WEIGHTS
@@ -76,6 +77,8 @@ def keeps_encoding(old: ModelSpec, new: ModelSpec, expert: int) -> bool:
     fields = {SHARED: ("shared_shapes", "columns", "declarations"), FROZEN: ("frozen_shapes",)}.get(
         expert, ("expert_shapes", "exact_tensors", "update_rank", "ranks", "experts_per_round")
     )
+    if find_ordinal_tensor(old, expert) != find_ordinal_tensor(new, expert):
+        return False
     return keeps_weights(old, new) and all(
         getattr(old, name) == getattr(new, name) for name in ("name", "labels", "seeded", *fields)
     )

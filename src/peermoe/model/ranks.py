@@ -9,6 +9,7 @@ from typing import Final
 
 import msgspec
 
+from peermoe.model.acuity import find_urgent_indices
 from peermoe.model.protocol import ModelSpec, Rank, Shapes
 
 # A custom model's coordinates in one round of a clinic: 8 MB masked, and 22 MB as versions.
@@ -19,6 +20,7 @@ _MAX_ALWAYS_DENSE_LENGTH: Final = 4096
 # A projected delta loses most of its directions, so the next merge needs other ones.
 _CUSTOM_FOLD_INTERVAL: Final = 1
 
+ORDINAL_OPTION: Final = "ordinal_routed_experts"
 _PACKAGED_MODELS: Final = ("builtin", "neural", "transformer", "synthetic")
 # Each pair is for the general expert and for a routed one.
 _BUILTIN_BUCKET_COUNTS: Final = (8192, 4096)
@@ -45,6 +47,14 @@ def choose_ranks(spec: ModelSpec, expert: int) -> dict[str, Rank]:
     return {
         name: rank for name, rank in ranks.items() if name in shapes and rank.rank < shapes[name][rank.axis]
     }
+
+
+def find_ordinal_tensor(spec: ModelSpec, expert: int) -> str | None:
+    """Return the (labels, buckets) matrix whose buckets, except the bias, change along the label order."""
+    is_ordinal = (
+        spec.name == "builtin" and spec.options.get(ORDINAL_OPTION) and find_urgent_indices(spec.labels)
+    )
+    return "linear" if is_ordinal and expert > 0 and "linear" not in choose_ranks(spec, expert) else None
 
 
 def choose_fold_interval(spec: ModelSpec) -> int:

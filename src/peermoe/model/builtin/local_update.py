@@ -313,7 +313,8 @@ def _compute_precisions(
     proximal = frequencies + np.float32(_MIN_FREQUENCY)
     proximal[0] = _BIAS_FREQUENCY
     if expert not in (SHARED, GENERAL_EXPERT):
-        proximal *= _ROUTED_PROXIMAL_FACTOR if is_ordered(shared) else _UNORDERED_ROUTED_PROXIMAL_FACTOR
+        has_few_weights = is_ordered(shared) or options.ordinal_routed_experts
+        proximal *= _ROUTED_PROXIMAL_FACTOR if has_few_weights else _UNORDERED_ROUTED_PROXIMAL_FACTOR
     update_count = min(float(shared["update_count"][0]), _MAX_GROWTH_UPDATE_COUNT)
     proximal *= _PROXIMAL_STRENGTH * (1 + _PROXIMAL_GROWTH * update_count)
     return prior, proximal + prior * np.float32(_PRIOR_PROXIMAL_RATIO)

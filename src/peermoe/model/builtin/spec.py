@@ -7,6 +7,7 @@ import msgspec
 
 from peermoe.errors import InputError
 from peermoe.model.protocol import ModelSpec, Shapes
+from peermoe.model.ranks import ORDINAL_OPTION, find_ordinal_tensor
 
 MODEL_NAME: Final = "builtin"
 EXPERT_COUNT: Final = 64
@@ -69,6 +70,9 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     personalise_topics: bool = False
     # 2 in a new network: the text's vital signs have the terms of columns, and untrained terms no weight.
     revision: Revision = 1
+    # True in a new `builtin` network. With acuity labels, a routed expert's term then has one coordinate,
+    # along the scale, instead of one for each label. See journal/default-round.md.
+    ordinal_routed_experts: bool = False
 
 
 NEW_NETWORK_OPTIONS: Final = {"personalise_topics": True, "revision": 2}
@@ -94,7 +98,8 @@ def parse_stored_options(spec: ModelSpec, options_type: type[OptionsT]) -> Optio
 
 
 def read_options(spec: ModelSpec) -> Options:
-    return parse_stored_options(spec, Options)
+    is_ordinal = find_ordinal_tensor(spec, GENERAL_EXPERT + 1) is not None
+    return msgspec.structs.replace(parse_stored_options(spec, Options), ordinal_routed_experts=is_ordinal)
 
 
 def compute_shared_shapes(
@@ -128,7 +133,7 @@ def create_spec(
     """`expert_bytes` is the float32 size of one expert. By default it grows with the label count."""
     if len(labels) < 2 or len(set(labels)) != len(labels):
         raise InputError(f"labels must be at least two distinct values, got {list(labels)}")
-    parsed = parse_options({**NEW_NETWORK_OPTIONS, **(options or {})}, Options)
+    parsed = parse_options({**NEW_NETWORK_OPTIONS, ORDINAL_OPTION: True, **(options or {})}, Options)
     bucket_count = _compute_bucket_count(len(labels), expert_bytes)
     return ModelSpec(
         name=MODEL_NAME,
