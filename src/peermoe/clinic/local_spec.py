@@ -61,7 +61,7 @@ def update_release_spec(
 ) -> ModelSpec:
     """Return a fitted release's `spec` with the last declared settings, so that they outlast their entries.
 
-    Those of `config` precede those of `served_specs`, which were served after `spec`, newest first.
+    Those of `config` precede those of `served_specs`, which are results of `create_declared_spec`.
     """
     columns, sources = list(spec.get_columns()[1:]), list[str]()
     for index, column in enumerate(columns):
@@ -70,6 +70,25 @@ def update_release_spec(
         sources += select_sources(served.fhir_sources or (), [column.name]) or select_sources(
             spec.fhir_sources or (), [column.name]
         )
+    notes = remove_other_columns(config.notes, spec.get_columns())
+    return _replace_settings(spec, config, columns, sources).apply_local_units(notes.columns)
+
+
+def create_declared_spec(
+    spec: ModelSpec, config: ClinicConfig, declared_specs: Sequence[ModelSpec], is_new: bool
+) -> ModelSpec:
+    """Return a served release's `spec` with only the settings that the other releases are to take.
+
+    A release can keep a setting that the clinic has dropped since, so only `config` replaces one of
+    `declared_specs`. A release that `is_new` also ends those that it was fitted without.
+    """
+    columns, sources = list(spec.get_columns()[1:]), list[str]()
+    for index, column in enumerate(columns):
+        declared, declared_column = _find_served_column(column, declared_specs) or (spec, column)
+        if column.local_unit or not is_new:
+            columns[index] = declared_column
+        if select_sources(spec.fhir_sources or (), [column.name]) or not is_new:
+            sources += select_sources(declared.fhir_sources or (), [column.name])
     notes = remove_other_columns(config.notes, spec.get_columns())
     return _replace_settings(spec, config, columns, sources).apply_local_units(notes.columns)
 

@@ -21,7 +21,7 @@ from peermoe.clinic.local_spec import (
     create_release_spec,
     update_release_spec,
 )
-from peermoe.clinic.release_settings import read_release_settings
+from peermoe.clinic.release_settings import list_declared_specs
 from peermoe.config import ClinicConfig
 from peermoe.data.bound_format import BoundFormat
 from peermoe.data.schema import remove_other_columns
@@ -104,8 +104,9 @@ class ModelStorage:
             spec = model.spec if is_legacy else restrict_spec(model.spec, founding)
             is_current = spec == restrict_spec(self.genesis.model, founding)
             spec = self._local_spec if is_current else create_local_spec(spec, self._config)
-            served_specs = [item.model.spec for item in read_release_settings(self._config)]
-            spec = create_release_spec(spec, self._config, self.genesis.model, served_specs)
+            spec = create_release_spec(
+                spec, self._config, self.genesis.model, list_declared_specs(self._config)
+            )
         return ModelDescription(spec, model.initial_digests)
 
     def open_model(self, model: ModelDescription) -> "ModelStorage":
@@ -124,9 +125,9 @@ class ModelStorage:
         """Give it the last declared settings, and one of format 1 also its model. Raises RefusalError."""
         model = manifest.model or self.describe_release_model(manifest.model_id, is_legacy=True)
         # A fit that has never been served may be newer than the served releases' settings.
-        served = read_release_settings(self._config) if manifest.is_approved or not manifest.model else ()
+        declared = list_declared_specs(self._config) if manifest.is_approved or not manifest.model else ()
         with _convert_load_errors():
-            spec = update_release_spec(model.spec, self._config, [item.model.spec for item in served])
+            spec = update_release_spec(model.spec, self._config, declared)
         model = msgspec.structs.replace(model, spec=spec)
         return msgspec.structs.replace(manifest, model=model, format_version=MANIFEST_FORMAT_VERSION)
 

@@ -195,7 +195,9 @@ class ReleaseLoader:
         settings = ReleaseSettings(
             manifest.compute_digest(), manifest.model_id, manifest.model, manifest.settings_digest
         )
-        await self.worker.run_function(store_release_settings, self._config, settings)
+        await self.worker.run_function(
+            store_release_settings, self._config, settings, not manifest.is_approved
+        )
         return msgspec.structs.replace(manifest, is_approved=True)
 
     def _reread_exports(self, spec: ModelSpec) -> ExportSnapshot | None:

@@ -5,14 +5,15 @@
 
 import logging
 from pathlib import Path
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 
-from peermoe.clinic.local_spec import compute_settings_digest
+from peermoe.clinic.local_spec import compute_settings_digest, create_declared_spec
 from peermoe.config import ClinicConfig
 from peermoe.errors import InputError
 from peermoe.ledger.records import ModelDescription
+from peermoe.model.protocol import ModelSpec
 from peermoe.storage.files import replace_file
 from peermoe.storage.json_files import encode_json_file, read_json_file
 
@@ -29,10 +30,13 @@ class ReleaseSettings(msgspec.Struct, frozen=True):
     model_id: str
     model: ModelDescription
     settings_digest: str
+    # The result of `create_declared_spec`. Version 1 lacks it.
+    declared_spec: ModelSpec | None = None
 
 
 class _SettingsFile(msgspec.Struct):
     releases: list[ReleaseSettings]
+    format_version: Literal[1, 2] = 2
 
 
 def read_release_settings(config: ClinicConfig) -> list[ReleaseSettings]:
@@ -45,10 +49,18 @@ def read_release_settings(config: ClinicConfig) -> list[ReleaseSettings]:
     return []
 
 
-def store_release_settings(config: ClinicConfig, settings: ReleaseSettings) -> None:
-    """A clinic that has never had settings of its own gets no file."""
-    stored = read_release_settings(config)
-    if stored[:1] == [settings] or not (stored or compute_settings_digest(settings.model.spec)):
+def list_declared_specs(config: ClinicConfig) -> list[ModelSpec]:
+    """The first one that has a column gives its last declared unit and FHIR sources."""
+    return [item.declared_spec or item.model.spec for item in read_release_settings(config)]
+
+
+def store_release_settings(config: ClinicConfig, settings: ReleaseSettings, is_new: bool) -> None:
+    """`is_new` is False for a release that has been served before. Without own settings there is no file."""
+    stored, spec = read_release_settings(config), settings.model.spec
+    if not (stored or compute_settings_digest(spec)):
+        return
+    declared_spec = create_declared_spec(spec, config, list_declared_specs(config), is_new)
+    if stored[:1] == [settings := msgspec.structs.replace(settings, declared_spec=declared_spec)]:
         return
     releases = [settings, *(item for item in stored if item.model_id != settings.model_id)]
     try:
