@@ -5,8 +5,7 @@ from peermoe.ledger.losses import Evidence
 from peermoe.ledger.recovery import Recovery
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
-from tests.deterministic.test_unproven_recovery import restart_nodes
-from tests.ledger.test_recovery_proof import copy_witness, declare_domains, fork_ledger
+from tests.ledger.test_recovery_proof import copy_witness, declare_domains
 from tests.ledger.test_replication import GENESIS, NAMES, create_witness, exchange_requests
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
@@ -23,42 +22,6 @@ def test_old_domain_with_a_majority_loses_no_record_that_it_committed_alone():
     state = replay_batches(recovery.adopted)
     with expect_known_bug():
         assert "new" in state.joined_sequences or not recovery.is_proven_for(state)
-
-
-@mark_known_bug("A forked ledger with a later snapshot replaces the other one silently")
-def test_witness_reports_a_conflict_with_a_fork_that_has_a_later_snapshot():
-    witnesses = {name: create_witness() for name in NAMES}
-    _, fork = fork_ledger(witnesses)
-    assert all(fork.commit_join(name, "abcd") for name in "stuvw")
-    fork.append_snapshot()
-    assert fork.replicate_log("abcd")
-    assert fork.commit_join("new", NAMES)
-    with expect_known_bug():
-        assert "e" in fork.replication.conflicts
-
-
-@mark_known_bug("Witnesses of a forked ledger can block a start")
-def test_start_commits_or_offers_the_consent_if_most_witnesses_have_another_fork():
-    with open_network(0, 6, 4) as network:
-        hosts = [node for node in network.clinics.values() if node.config.witness]
-        common_images = {node: node.copy_disk() for node in network.list_nodes()}
-        network.run_round()
-        kept_images = {node: node.copy_disk() for node in hosts[:3]}
-        restart_nodes(common_images)
-        network.advance_time(30)
-        assert find_active(network)
-        images = {node: node.stop_process() for node in network.list_nodes()}
-        for node, image in kept_images.items():
-            # The clinic's other files would report the loss.
-            images[node] = {name: image[name] for name in image if name.startswith("witness")}
-        for node, image in images.items():
-            node.start_process(image)
-        network.advance_time(120)
-        ledgers = [node.service.ledger for node in network.coordinators]
-        is_offered = any(ledger.loss_gate.is_blocking for ledger in ledgers)
-        assert is_offered or any(item.is_leading and item.get_replication().conflicts for item in ledgers)
-        with expect_known_bug():
-            assert find_active(network) or is_offered
 
 
 @mark_known_bug("A clinic's false report holds up a coordinator's start")

@@ -9,11 +9,12 @@ import pytest
 
 from peermoe.coordinator.replica import Replica
 from peermoe.ledger.batch import SequenceGapError, create_genesis_batch, encode_payload, replay_batches
-from peermoe.ledger.log import LOG_SCHEMA, LogPosition, _compute_checksum
+from peermoe.ledger.log import LOG_SCHEMA, _compute_checksum
 from peermoe.ledger.records import PLACEHOLDER_PREFIX, ClinicJoined
 from peermoe.ledger.recovery import Recovery
+from peermoe.ledger.segment import encode_segment
 from peermoe.ledger.stored_copy import ARCHIVE_NAME, read_stored_state
-from peermoe.ledger.witness import Append, Promise, Witness
+from peermoe.ledger.witness import Append, BatchIdentity, IdentifyBatch, PrependHistory, Promise, Witness
 from peermoe.storage.database import open_database
 from tests.ledger.builders import create_genesis
 from tests.ledger.test_replication import (
@@ -194,13 +195,55 @@ def test_standby_keeps_committed_batches_until_their_loss_is_accepted(witnesses)
     first, fork = fork_ledger(witnesses)
     assert fork.commit_join("new", "abcd")
     last = first.batches[-1]
-    position = LogPosition(1, last.index, last.epoch, last.compute_hash())
-    assert not fork.replication.check_standby(position, last.last_sequence)
+    identity = BatchIdentity(last.index, last.epoch, last.compute_hash(), last.last_sequence)
+    assert not fork.replication.compare_copy("a standby", identity)
     for tail, expected in ((first.batches, last), (first.batches[:3], None)):
         recovery = exchange_requests(Recovery(STATE, tail, str(len(tail))), witnesses, "abcd")
         assert recovery.find_replaced_batch() == expected
     fork.replication.accept_losses(fork.replication.epoch)
-    assert fork.replication.check_standby(position, last.last_sequence)
+    assert fork.replication.compare_copy("a standby", identity)
+
+
+def test_consent_replaces_a_fork_that_has_the_same_epoch_number(witnesses):
+    assert Writer(witnesses).commit_join("kept", NAMES)
+    old_disks = {name: copy_witness(witnesses[name]) for name in "abcd"}
+    first = Writer(witnesses)
+    assert all(first.commit_join(name, NAMES) for name in "xyz")
+    witnesses.update(old_disks)
+    fork = Writer(witnesses, "abcd")
+    assert fork.commit_join("new", NAMES)
+    assert (fork.replication.epoch, list(fork.replication.conflicts)) == (first.replication.epoch, ["e"])
+    fork.replication.accept_losses(fork.replication.epoch)
+    assert fork.replicate_log(NAMES)
+    assert read_log(witnesses["e"]) == fork.batches
+
+
+def append_snapshots(writer, prefix, count, names):
+    for index in range(count):
+        assert writer.commit_join(f"{prefix}{index}", names)
+        writer.append_snapshot()
+        assert writer.replicate_log(names)
+    assert writer.commit_join(prefix, names)
+
+
+@pytest.mark.parametrize("snapshot_count", [0, 2, 4, 9])
+def test_witness_drops_the_segments_of_an_abandoned_fork(witnesses, snapshot_count):
+    first = Writer(witnesses)
+    assert first.commit_join("kept", NAMES)
+    old_disks = {name: copy_witness(witnesses[name]) for name in "abcd"}
+    append_snapshots(first, "x", 6, NAMES)
+    witness = witnesses["e"]
+    while batches := witness.log.list_compactable_batches(400):
+        witness.store_segment(encode_segment(batches))
+    assert witness.scrub_segment(len(first.batches) // 2)
+    witnesses.update(old_disks)
+    append_snapshots(fork := Writer(witnesses, "abcd"), "y", snapshot_count, "abcd")
+    fork.replication.accept_losses(fork.replication.epoch)
+    assert fork.replicate_log(NAMES)
+    for _ in fork.batches:
+        witness.handle_request(PrependHistory(fork.batches[: witness.log.get_first_index() - 1]))
+    hashes = [witness.handle_request(IdentifyBatch(batch.index)).identity.hash for batch in fork.batches]
+    assert hashes == [batch.compute_hash() for batch in fork.batches]
 
 
 @pytest.mark.parametrize("offset", [-1, 1])

@@ -45,7 +45,7 @@ PUBLIC_FIELDS = {
 }
 # No note determines the answers to these calls.
 PUBLIC_CALLS = (
-    "Admit Append ConfirmSession ConvertVersions Fetch PrependHistory ProbeHolder Promise "
+    "Admit Append ConfirmSession ConvertVersions Fetch IdentifyBatch PrependHistory ProbeHolder Promise "
     "ReadBatches Reduce ReleaseLease RenewLease Store SumMasks SumSeeds"
 )
 

@@ -15,6 +15,7 @@ import msgspec
 
 from peermoe.coordinator.archive import Archive, ArchiveEntry
 from peermoe.coordinator.dashboard.mirror import HistoryMirror
+from peermoe.coordinator.fork_check import fetch_batch_hash
 from peermoe.coordinator.loss_gate import LossGate
 from peermoe.coordinator.replica import Replica
 from peermoe.durations import POLL_S, STALL_S
@@ -33,6 +34,8 @@ from peermoe.ledger.replication import Replication
 from peermoe.ledger.state import LedgerState
 from peermoe.ledger.witness import (
     Append,
+    BatchIdentity,
+    IdentifyBatch,
     ProbeHolder,
     ReadBatches,
     ReleaseLease,
@@ -165,6 +168,9 @@ class LedgerDriver:
         self._waiting_count = 0
         # The last epoch for which this process has taken a grant.
         self._granted_epoch = 0
+        # `Replication.conflicts` of this epoch, until a witness connects or a later epoch commits.
+        self._conflicts: dict[str, int] = {}
+        self._conflict_epoch = 0
 
     @property
     def membership(self) -> Membership:
@@ -284,7 +290,7 @@ class LedgerDriver:
             return self.loss_gate.describe_wait()
         count_needed = count_majority if isinstance(self._machine, Replication) else count_recovery_quorum
         needed = count_needed(len(self._witnesses))
-        responsive = self.connections.keys() - self.list_stalled_witnesses()
+        responsive = self._list_responsive().keys()
         connected = ", ".join(sorted(responsive)) or "none"
         wait = f"waiting for {needed} of {len(self._witnesses)} witnesses to answer (connected: {connected})"
         if self.is_throttled and (limiter := self._endpoint.link.limiter):
@@ -366,6 +372,8 @@ class LedgerDriver:
         if previous:
             previous.abort()
         self.connections[name] = connection
+        if not (isinstance(self._machine, Replication) or self.loss_gate.has_consent):
+            self._conflicts = {}
         if self._machine:
             self._machine.handle_failure(name)
             self.changed.notify_waiters()
@@ -408,6 +416,12 @@ class LedgerDriver:
             self._endpoint.revoke_keys(replica.state.revoked_keys)
             recovery = await self._acquire_epoch(replica)
             assert recovery.adopted
+            old_hash = None
+            if index := recovery.find_history_index():
+                old_hash = await fetch_batch_hash(
+                    index, self._list_responsive().values(), recovery.contains_position
+                )
+            replaced = recovery.find_replaced_batch(old_hash)
             unarchived, state = replica.adopt_log(recovery.adopted), replica.state
             # A refused clinic reports that it has left, so its revocation must be committed first.
             self._endpoint.revoke_keys(state.revoked_keys - _list_revoked_clinic_keys(unarchived))
@@ -419,7 +433,9 @@ class LedgerDriver:
             if not recovery.is_valid_for(state.membership) or (recovery.requires_proof and not is_proven):
                 continue
             doubt = "" if is_proven else recovery.describe_doubt(state)
-            must_wait = partial(self.loss_gate.check_log, state, doubt, recovery.find_replaced_batch())
+            must_wait = partial(
+                self.loss_gate.check_log, state, doubt, replaced, self._find_blocking_conflicts()
+            )
             if doubt and must_wait():
                 await self._wait_for_newer_log(next(retry_delays_s))
                 continue
@@ -462,6 +478,7 @@ class LedgerDriver:
                     recovered=recovery.list_voters(),
                 )
             )
+            self._conflicts, self._conflict_epoch = self.get_replication().conflicts, recovery.epoch
             self._unarchived, self._snapshot_bytes = unarchived, len(recovery.adopted[0].payload)
             self._tail_bytes = count_batch_bytes(recovery.adopted[1:])
             # The adopted log may allow the grant that this coordinator's older copy has denied.
@@ -532,6 +549,25 @@ class LedgerDriver:
         """Return the connected witnesses that lack committed batches, or do not vote yet."""
         return sorted(name for name in self.connections if not self.get_replication().is_caught_up(name))
 
+    async def compare_copy(
+        self, replication: Replication, name: str, committed: BatchIdentity | None
+    ) -> bool:
+        """Like `Replication.compare_copy`, with the history from the archive or else from a witness."""
+        old_hash = None
+        if committed and replication.needs_history(committed):
+            # Until it has the adopted snapshot, the archive may hold another fork.
+            if not any(is_first for _, _, is_first in self._unarchived):
+                with contextlib.suppress(RefusalError):
+                    batches = await self._archive.read_batches(committed.index, 0)
+                    old_hash = batches[0].compute_hash() if batches else None
+            others = [link for other, link in self._list_responsive().items() if other != name]
+            old_hash = old_hash or await fetch_batch_hash(
+                committed.index, others, replication.contains_position
+            )
+        if not (is_contained := replication.compare_copy(name, committed, old_hash)):
+            self.changed.notify_waiters()
+        return is_contained
+
     async def commit_records(self, records: list[Record], state: LedgerState) -> None:
         """Return once a majority has fsynced `records`, which must be the last ones applied to `state`.
 
@@ -579,7 +615,22 @@ class LedgerDriver:
         return self._tail_bytes > max(self._min_tail_bytes, _SNAPSHOT_RATIO * self._snapshot_bytes)
 
     def _is_fenced(self) -> bool:
-        return isinstance(self._machine, Replication) and (self._machine.is_fenced or self._votes.is_lost)
+        return isinstance(self._machine, Replication) and (
+            self._machine.is_fenced or self._votes.is_lost or bool(self._find_blocking_conflicts())
+        )
+
+    def _find_blocking_conflicts(self) -> dict[str, int]:
+        """Return the witnesses with another fork, if a commit needs them. Only a start can then consent."""
+        if not self._conflicts:
+            return {}
+        names = self._list_responsive().keys()
+        conflicts = {name: sequence for name, sequence in self._conflicts.items() if name in names}
+        has_majority = self.membership.has_majority
+        return conflicts if has_majority(names) and not has_majority(names - conflicts.keys()) else {}
+
+    def _list_responsive(self) -> dict[str, Connection]:
+        stalled = self.list_stalled_witnesses()
+        return {name: connection for name, connection in self.connections.items() if name not in stalled}
 
     async def _acquire_epoch(self, replica: Replica) -> Recovery:
         """Return a completed recovery.
@@ -590,6 +641,8 @@ class LedgerDriver:
         while True:
             await self._wait_for_lease_expiry(replica)
             self.loss_gate.drop_outdated_loss(replica.state)
+            if replica.state.epoch > self._conflict_epoch:
+                self._conflicts = {}
             self._recovery_witnesses, self._recovery_voters = set(), set()
             if terms := self.work_stall.create_recovery_terms(asyncio.get_running_loop().time()):
                 self.renew_lease(terms)
@@ -605,13 +658,13 @@ class LedgerDriver:
                 # An absent witness's abandoned log has an unknown epoch, and must never outrank this one.
                 # Epochs rise by less than one per second, so the Unix time exceeds it.
                 recovery.min_epoch = max(int(self._get_wall_time()), 1)
-                recovery.stop_waiting(self.connections.keys() - self.list_stalled_witnesses())
+                recovery.stop_waiting(self._list_responsive().keys())
             is_decided = partial(self._is_decided, recovery, len(self.connections))
             # A candidate that has some promises, but no quorum, must not keep the lease from a better one.
             was_collecting = was_waiting = False
             while not await self.changed.wait_until(is_decided, ACKNOWLEDGEMENT_LIFETIME_S / 2):
                 if was_waiting and recovery.is_waiting and recovery.requires_proof and not self.is_throttled:
-                    recovery.stop_waiting(self.connections.keys() - self.list_stalled_witnesses())
+                    recovery.stop_waiting(self._list_responsive().keys())
                     self.changed.notify_waiters()
                     was_collecting = False
                 elif was_collecting and recovery.is_collecting_promises and not self.is_throttled:
@@ -745,7 +798,9 @@ class LedgerDriver:
             calls = calls if calls and _is_same_append(calls[0].request, request) else []
             if isinstance(machine, Replication) and not calls and await self._wait_for_tokens():
                 continue
-            if isinstance(request, Append) and failing_since:
+            if isinstance(machine, Replication) and machine.needs_comparison(name, request):
+                request = IdentifyBatch()
+            elif isinstance(request, Append) and failing_since:
                 # One batch tests whether a witness can write again.
                 request = msgspec.structs.replace(request, batches=request.batches[:1])
             sent_at = self._get_time()
@@ -766,6 +821,12 @@ class LedgerDriver:
             failing_since = None if isinstance(request, Append) else failing_since
             if self.connections.get(name) is not connection:
                 return
+            if isinstance(request, IdentifyBatch) and isinstance(machine, Replication):
+                if reply.promised_epoch == machine.epoch:
+                    await self.compare_copy(machine, name, reply.identity)
+                else:
+                    machine.handle_failure(name)
+                continue
             if isinstance(machine, Recovery):
                 position = reply.position.last_epoch, reply.position.last_index
                 if self._adopted_log and position > self._adopted_log[1]:

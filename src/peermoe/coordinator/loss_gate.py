@@ -4,7 +4,7 @@ Its first commit would outrank the newer log of a witness that may still return.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -40,10 +40,13 @@ class LossGate:
         self._evidence[connection] = evidence
         connection.closed.add_done_callback(lambda _: self._evidence.pop(connection, None))
 
-    def check_log(self, state: LedgerState, doubt: str, replaced: Batch | None) -> bool:
+    def check_log(
+        self, state: LedgerState, doubt: str, replaced: Batch | None, conflicts: Mapping[str, int]
+    ) -> bool:
         """Return whether the epoch must wait.
 
         `doubt` says why the adopted `state` is unproven, and `replaced` is a committed batch that it lacks.
+        `conflicts` has the last such record of each witness that an epoch could not commit without.
         """
         self._seen |= {
             connection.identity.name: evidence
@@ -53,6 +56,8 @@ class LossGate:
         loss = find_loss(state.sequence, state.round_number, state.last_numbers, state.losses, self._seen)
         if replaced and replaced.epoch >= state.losses.accepted_epoch:
             loss = loss or create_loss(state.sequence, {"this coordinator": replaced.last_sequence})
+        if conflicts:
+            loss = loss or create_loss(state.sequence, conflicts)
         if doubt:
             loss = msgspec.structs.replace(loss or create_loss(state.sequence, {}), doubt=doubt)
         self.loss, self._adopted_epoch = loss, state.epoch

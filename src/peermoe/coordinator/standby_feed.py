@@ -10,6 +10,7 @@ from peermoe.coordinator.replica import Follow, Followed
 from peermoe.enrolment.offline_store import OfflineChanges
 from peermoe.errors import RefusalError
 from peermoe.ledger.batch import Batch
+from peermoe.ledger.witness import BatchIdentity
 from peermoe.transport.connection import Connection
 from peermoe.transport.limiter import ByteLimiter
 
@@ -49,14 +50,16 @@ class StandbyFeed:
         if not isinstance(request, Follow):
             raise RefusalError("catching_up", f"this coordinator does not serve {type(request).__name__}")
         position = request.position
+        last = BatchIdentity(
+            position.last_index, position.last_epoch, position.last_hash, request.last_sequence
+        )
         while True:
             connection.watch_liveness(max(_KEEPALIVE_S, self._limiter.idle_probe_s))
             # This raises a RefusalError while this coordinator is not the active one.
             self._ledger.get_replication()
             history: list[Batch] = await self._copier.read_page(position.first_index - 1)
             replication = self._ledger.get_replication()
-            if not replication.check_standby(position, request.last_sequence):
-                self._ledger.changed.notify_waiters()
+            if not await self._ledger.compare_copy(replication, "a standby", last):
                 raise RefusalError("catching_up", "the ledger lacks committed records of this standby")
             batches, starts_at_snapshot = replication.list_committed(position.last_index, position.last_hash)
             mirror = self._ledger.mirror.create_reply(

@@ -258,12 +258,13 @@ class BatchLog:
             elif not replaces_committed:
                 raise CommittedConflictError
             self._database.execute("DELETE FROM batches WHERE batch_index >= ?", (new_batches[0].index,))
+            is_cut = new_batches[0].index <= known_index and self._delete_segments(new_batches[0].index)
             for batch in new_batches:
                 self._insert_batch(batch)
             last_index = new_batches[-1].index
             self.update_state(last_index=last_index, committed_index=min(committed_index, last_index))
-            if new_batches[0] is first and not is_attached:
-                self._link_history(first)
+            if is_cut or (new_batches[0] is first and not is_attached):
+                self._link_history(new_batches[0])
         return True
 
     def prepend_history(self, batches: Sequence[Batch]) -> list[Batch]:
@@ -272,11 +273,14 @@ class BatchLog:
         if not chain:
             return []
         for batch in reversed(batches):
-            if self._read_segment(batch.index):
-                break
-            if batch.index == chain[-1].index - 1 and batch.compute_hash() == chain[-1].previous_hash:
-                self._insert_batch(batch)
-                chain.append(batch)
+            if batch.index != chain[-1].index - 1 or batch.compute_hash() != chain[-1].previous_hash:
+                continue
+            if segment := self._read_segment(batch.index):
+                if self.read_batches(batch.index, 0)[0].compute_hash() == chain[-1].previous_hash:
+                    break
+                self._delete_segments(segment.last_index, segment.last_index)
+            self._insert_batch(batch)
+            chain.append(batch)
         self._link_history(chain[-1])
         return chain[1:]
 
@@ -389,6 +393,12 @@ class BatchLog:
         if _compute_checksum(segment) != row[0]:
             raise _CorruptHistoryError("segments", segment.last_index)
         return segment if segment.first_index <= index <= segment.last_index else None
+
+    def _delete_segments(self, min_index: int, max_index: int = sys.maxsize) -> bool:
+        """Delete an abandoned fork's segments that end in this range. Return whether there were any."""
+        self._decoded = []
+        query = "DELETE FROM segments WHERE last_index BETWEEN ? AND ?"
+        return self._database.execute(query, (min_index, max_index)).rowcount > 0
 
     def _insert_batch(self, batch: Batch) -> None:
         row = (batch.index, batch.last_sequence, batch.compute_hash(), batch.previous_hash)

@@ -170,14 +170,26 @@ class Recovery:
             for replies in (self._promises, self._positions)
         )
 
-    def find_replaced_batch(self) -> Batch | None:
-        """Return the last batch of the local copy, which is committed, if the adopted log contradicts it."""
+    def contains_position(self, position: LogPosition) -> bool:
         assert self.adopted
+        offset = position.last_index - self.adopted[0].index
+        return 0 <= offset < len(self.adopted) and self.adopted[offset].compute_hash() == position.last_hash
+
+    def find_history_index(self) -> int | None:
+        """Return the index of the local copy's last batch, if that precedes the adopted log."""
+        assert self.adopted
+        return index if 1 < (index := self._local_tail[-1].index) < self.adopted[0].index else None
+
+    def find_replaced_batch(self, old_hash: bytes | None = None) -> Batch | None:
+        """Return the last batch of the local copy, which is committed, if the adopted log contradicts it.
+
+        `old_hash` is the adopted log's hash at `find_history_index`, or None if no witness has that.
+        """
         last = self._local_tail[-1]
-        if last.index < max(self.adopted[0].index, 2):
-            return None
-        hashes = [batch.compute_hash() for batch in self.adopted if batch.index == last.index]
-        return None if last.compute_hash() in hashes else last
+        if last.index == 1 or self.find_history_index():
+            return None if old_hash in (None, last.compute_hash()) else last
+        position = LogPosition(last_index=last.index, last_hash=last.compute_hash())
+        return None if self.contains_position(position) else last
 
     def list_voters(self) -> set[str]:
         """Return the voters whose positions were read, and that have not failed since."""
@@ -223,7 +235,7 @@ class Recovery:
     def _advance_phase(self) -> None:
         has_quorums = self._check_groups(lambda group: _has_quorum(group, self._replies))
         self.is_waiting = has_quorums and not self._source and self._must_wait()
-        if self._source or self.is_waiting or not has_quorums:
+        if self._source or self.adopted or self.is_waiting or not has_quorums:
             return
         if self.epoch == 0:
             seen_epochs = (reply.promised_epoch for reply in self._replies.values())

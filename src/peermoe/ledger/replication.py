@@ -14,7 +14,7 @@ from peermoe.ledger.membership import (
     list_shared_domains,
 )
 from peermoe.ledger.recovery import PAGE_BYTES
-from peermoe.ledger.witness import Admit, Append, Promise, WitnessReply, WitnessRequest
+from peermoe.ledger.witness import Admit, Append, BatchIdentity, Promise, WitnessReply, WitnessRequest
 
 
 @dataclass
@@ -35,6 +35,8 @@ class _Progress:
     is_voter: bool = True
     # It promised this epoch in the recovery, on its current connection, so it has forgotten no later one.
     is_recovered: bool = False
+    # It has no committed batch that a snapshot would replace unnoticed.
+    is_compared: bool = False
 
 
 class Replication:
@@ -106,21 +108,41 @@ class Replication:
 
     def accept_losses(self, accepted_epoch: int) -> None:
         """Pass `LossIndex.accepted_epoch`. Copies from before it are replaced despite a conflict."""
+        # A fork can have repeated this epoch's number.
+        accepted_epoch += accepted_epoch == self.epoch
         if accepted_epoch != self._accepted_epoch:
             self._accepted_epoch = accepted_epoch
             self.conflicts.clear()
 
-    def check_standby(self, position: LogPosition, last_sequence: int) -> bool:
-        """Return whether a standby's copy, all of which is committed, may be continued or replaced."""
-        is_comparable = position.last_index >= self._tail[0].index and position.last_epoch <= self.epoch
-        if (
-            not is_comparable
-            or position.last_epoch < self._accepted_epoch
-            or self._contains_position(position)
-        ):
-            return True
-        self.conflicts["a standby"] = last_sequence
-        return False
+    def needs_comparison(self, witness: str, request: WitnessRequest) -> bool:
+        """Whether the driver must call `compare_copy` before it sends `request`."""
+        is_snapshot = isinstance(request, Append) and request.starts_at_snapshot
+        return is_snapshot and not self._progress[witness].is_compared
+
+    def needs_history(self, committed: BatchIdentity) -> bool:
+        return self._is_protected(committed) and committed.index < self._tail[0].index
+
+    def compare_copy(self, name: str, committed: BatchIdentity | None, old_hash: bytes | None = None) -> bool:
+        """Return whether the copy with this last `committed` batch may be continued or replaced.
+
+        If it `needs_history`, `old_hash` is this log's hash at its index, or None if no node has that.
+        """
+        if committed and self._is_protected(committed):
+            if committed.index < self._tail[0].index:
+                is_contained = old_hash in (None, committed.hash)
+            else:
+                position = LogPosition(last_index=committed.index, last_hash=committed.hash)
+                is_contained = self.contains_position(position)
+            if not is_contained:
+                self.conflicts[name] = committed.last_sequence
+                return False
+        if name in self._progress:
+            self._progress[name].is_compared = True
+        return True
+
+    def contains_position(self, position: LogPosition) -> bool:
+        offset = position.last_index - self._tail[0].index
+        return 0 <= offset < len(self._tail) and self._hashes[offset] == position.last_hash
 
     def start_poll(self) -> int:
         """The next batch confirms the returned poll at no cost."""
@@ -181,12 +203,11 @@ class Replication:
             return promise
         if self._can_admit(progress):
             return Admit(self.epoch)
-        if witness in self.conflicts:
-            return None
-        if progress.needs_snapshot or progress.next_index < self._tail[0].index:
-            return self._create_append(self._snapshot_index, starts_at_snapshot=True)
-        if progress.next_index <= self.last_index:
-            return self._create_append(progress.next_index)
+        if witness not in self.conflicts:
+            if progress.needs_snapshot or progress.next_index < self._tail[0].index:
+                return self._create_append(self._snapshot_index, starts_at_snapshot=True)
+            if progress.next_index <= self.last_index:
+                return self._create_append(progress.next_index)
         is_awaited = (
             progress.acknowledged_index > self.committed_index
             or self.confirmed_poll < self.required_poll
@@ -223,6 +244,7 @@ class Replication:
         ):
             self.conflicts[witness] = reply.conflict_sequence
         progress.is_voter = reply.is_voter
+        progress.is_compared |= not reply.position.last_index
         # Every quorum covers one old disk, so a witness that is alone in its domain needs no confirmation.
         if reply.is_voter and (reply.is_confirmed or not self._shares_domain(witness)):
             progress.admission = None
@@ -241,7 +263,7 @@ class Replication:
             self._advance_commit()
         else:
             progress.next_index = reply.position.last_index + 1
-            progress.needs_snapshot = not self._contains_position(reply.position)
+            progress.needs_snapshot = not self.contains_position(reply.position)
             # The witness may have stored batches whose acknowledgement was lost with a connection, or have
             # replaced a corrupt database.
             progress.acknowledged_index = 0 if progress.needs_snapshot else reply.position.last_index
@@ -263,7 +285,7 @@ class Replication:
 
     def list_committed(self, after_index: int, after_hash: bytes) -> tuple[list[Batch], bool]:
         """Return the next page for a standby, and whether it starts at a snapshot instead of continuing."""
-        is_continued = self._contains_position(LogPosition(last_index=after_index, last_hash=after_hash))
+        is_continued = self.contains_position(LogPosition(last_index=after_index, last_hash=after_hash))
         page = self._slice_tail(after_index + 1 if is_continued else self._snapshot_index)
         return [batch for batch in page if batch.index <= self.committed_index], not is_continued
 
@@ -291,9 +313,9 @@ class Replication:
             witness in names for group in groups for names in list_shared_domains(group, self._get_domain)
         )
 
-    def _contains_position(self, position: LogPosition) -> bool:
-        offset = position.last_index - self._tail[0].index
-        return 0 <= offset < len(self._tail) and self._hashes[offset] == position.last_hash
+    def _is_protected(self, committed: BatchIdentity) -> bool:
+        """The genesis batch has no records to lose, and a later epoch may have continued this log."""
+        return committed.index > 1 and self._accepted_epoch <= committed.epoch <= self.epoch
 
     def _create_append(self, index: int, *, starts_at_snapshot: bool = False) -> Append:
         batches = self._slice_tail(index)

@@ -46,6 +46,12 @@ class ReadBatches(_Request, frozen=True):
     is_backward: bool = False
 
 
+class IdentifyBatch(_Request, frozen=True):
+    """Without `index`, it asks for the last batch that the witness knows to be committed."""
+
+    index: int | None = None
+
+
 class PrependHistory(_Request, frozen=True):
     batches: list[Batch]
 
@@ -73,8 +79,23 @@ class ProbeHolder(_Request, frozen=True):
 
 # The last three concern only the witness's memory, and are answered with None.
 WitnessRequest = (
-    Promise | Append | Admit | ReadBatches | PrependHistory | RenewLease | ReleaseLease | ProbeHolder
+    Promise
+    | Append
+    | Admit
+    | ReadBatches
+    | IdentifyBatch
+    | PrependHistory
+    | RenewLease
+    | ReleaseLease
+    | ProbeHolder
 )
+
+
+class BatchIdentity(msgspec.Struct, frozen=True, array_like=True):
+    index: int
+    epoch: int
+    hash: bytes
+    last_sequence: int
 
 
 class WitnessReply(msgspec.Struct, frozen=True, array_like=True):
@@ -88,6 +109,8 @@ class WitnessReply(msgspec.Struct, frozen=True, array_like=True):
     is_confirmed: bool = False
     # If an `Append` would have replaced committed batches, the last sequence among them.
     conflict_sequence: int = 0
+    # The answer to `IdentifyBatch`, if the verified chain has that batch.
+    identity: BatchIdentity | None = None
 
 
 def create_founding_witness(state_directory: Path) -> None:
@@ -123,8 +146,10 @@ class Witness:
         return self.log.run_transaction(lambda: self.log.scrub_segment(after_index))
 
     def _execute_request(self, request: WitnessRequest) -> WitnessReply:
-        _, epoch, nonce, is_voter, _, committed_index = self.log.read_state()
-        is_accepted, batches, conflict_sequence = True, [], 0
+        first_index, epoch, nonce, is_voter, last_index, committed_index = self.log.read_state()
+        # A chain starts with a committed batch.
+        committed_index = max(committed_index, first_index)
+        is_accepted, batches, conflict_sequence, identity = True, [], 0, None
         match request:
             case Promise():
                 is_accepted = request.epoch > epoch or (request.epoch, request.nonce) == (epoch, nonce)
@@ -136,7 +161,7 @@ class Witness:
                 try:
                     is_accepted = request.epoch == epoch and self._append_batches(request)
                 except CommittedConflictError:
-                    (batch,) = self.log.read_batches(max(committed_index, self.log.get_first_index()), 0)
+                    (batch,) = self.log.read_batches(committed_index, 0)
                     is_accepted, conflict_sequence = False, batch.last_sequence
             case Admit():
                 if is_accepted := request.epoch == epoch:
@@ -146,11 +171,22 @@ class Witness:
                 batches = self.log.read_batches(
                     request.index, request.max_bytes, is_backward=request.is_backward
                 )
+            case IdentifyBatch():
+                if first_index <= (index := request.index or committed_index) <= last_index:
+                    (batch,) = self.log.read_batches(index, 0)
+                    identity = BatchIdentity(index, batch.epoch, batch.compute_hash(), batch.last_sequence)
             case PrependHistory():
                 is_accepted = bool(self.log.prepend_history(request.batches))
         position = self.log.get_position()
         return WitnessReply(
-            is_accepted, epoch, position, bool(is_voter), batches, self._is_confirmed, conflict_sequence
+            is_accepted,
+            epoch,
+            position,
+            bool(is_voter),
+            batches,
+            self._is_confirmed,
+            conflict_sequence,
+            identity,
         )
 
     def _append_batches(self, request: Append) -> bool:
