@@ -9,7 +9,7 @@
 **Fix.** At the first join on the new release, the state notes the members of the domains that have ever held copies. While such a domain has no key and one of them has not
 joined again, a save that needs its envelope waits, and status names those members.
 
-**Cost.** Most training waits until each of three domains has run the new release once, or its absent nodes are revoked. A third inbound node that has no
-declared domain is not awaited, because an earlier ledger does not say that it is inbound.
+**Cost.** Most training waits until each of three domains has run the new release once, or its absent nodes are revoked. An earlier ledger
+[does not say which members are inbound](upgrade-guesses-inbound-members.md).
 
 **Test.** `test_save_waits_for_the_first_share_key_of_the_third_domain`.

@@ -13,6 +13,7 @@ from peermoe.ledger import records
 from peermoe.masking.shares import get_key_hint, get_share_seeds
 from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
+from peermoe.transport.connection import PROTOCOL_VERSION
 from tests.coordinator.test_batches import MaskedNetwork
 from tests.ledger.builders import create_digest
 
@@ -251,21 +252,28 @@ def test_pending_contribution_with_two_shares_in_one_domain_still_merges():
     assert len(network.list_records(records.VersionCommitted)[0].contributions) == len(authors)
 
 
-def create_partly_upgraded_network():
-    """The ledger has no share keys, as in release 0.4.0, and c3 has not started since."""
-    network = MaskedNetwork(5, domains="xxyzz", outbound_names=["c4"])
+def upgrade_network(network, names):
+    """The ledger has no share keys, as in release 0.4.0, and only `names` have started since."""
     network.records = [
         replace(record, share_key=None) if isinstance(record, records.ClinicJoined) else record
         for record in network.records
     ]
-    network.names = ["c4", "c0", "c1", "c2"]
+    network.records.append(records.EpochStarted(epoch=1, protocol_version=PROTOCOL_VERSION))
+    network.names = names
     network.start_coordinator(20)
-    return network
 
 
+@pytest.mark.parametrize("domain", ["z", None])
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_save_waits_for_the_first_share_key_of_the_third_domain(is_revoked):
-    network, names = create_partly_upgraded_network(), ["c1", "c2"]
+def test_save_waits_for_the_first_share_key_of_the_third_domain(is_revoked, domain):
+    network, names = MaskedNetwork(5, domains=[*"xxy", domain, domain], outbound_names=["c4"]), ["c1", "c2"]
+    if not domain:
+        # Only a copy shows that an undeclared member is inbound, so the absent c4 is not awaited.
+        version = {"expert": 1, "lineage": 1, "version": 1, "parent_version": 0, "round": 0}
+        network.records.append(
+            records.VersionCommitted(**version, digest=network.state.get_head(1).digest, holders=("c2", "c3"))
+        )
+    upgrade_network(network, ["c4"] * bool(domain) + ["c0", "c1", "c2"])
     key_hints = list_key_hints(network, names)
     network.report_shares("c0", network.declare_contribution("c0", names, key_hints=key_hints), [0, 1])
     assert not network.list_records(records.ContributionSaved)

@@ -27,6 +27,13 @@ class DomainIndex(msgspec.Struct):
     key_owners: dict[str, str] = {}
     # The members of holders' domains that last joined on a release without share keys. None while all did.
     unannounced_members: set[str] | None = None
+    # Likewise, members without a domain that are known to be inbound.
+    unannounced_holders: set[str] = set()
+
+    def await_holders(self, holders: Iterable[str]) -> None:
+        """Call it at an epoch's start. Before share keys, only a copy or a role shows an inbound member."""
+        if self.unannounced_members is None:
+            self.unannounced_holders |= self.storage_peers.union(holders) - self.by_clinic.keys()
 
     def add_join(self, record: ClinicJoined) -> dict[str, str]:
         """Like the other changes, it returns the declared domain that each moved member has left."""
@@ -70,12 +77,17 @@ class DomainIndex(msgspec.Struct):
         first = next(domains, None)
         return any(domain != first for domain in domains)
 
+    @property
+    def has_unannounced_members(self) -> bool:
+        return bool(self.unannounced_members or self.unannounced_holders)
+
     def list_keyless_members(self) -> list[str]:
         """Return the unannounced members of the domains that could hold once, and have no share key yet."""
-        if not self.unannounced_members:
+        if not self.has_unannounced_members:
             return []
         domains = (self.available | self.missing).difference(map(self.by_clinic.get, self.share_keys))
-        return sorted(name for name in self.unannounced_members if self.by_clinic.get(name) in domains)
+        names = (name for name in self.unannounced_members or () if self.by_clinic.get(name) in domains)
+        return sorted(self.unannounced_holders.union(names))
 
     def get_witness_domain(self, witness: str) -> str | None:
         return self.by_clinic.get(self.witness_hosts.get(witness, ""))
@@ -93,6 +105,7 @@ class DomainIndex(msgspec.Struct):
         self.share_keys.pop(name, None)
         if self.unannounced_members:
             self.unannounced_members.discard(name)
+        self.unannounced_holders.discard(name)
         self.storage_peers.discard(name)
         self.witness_hosts = {key: host for key, host in self.witness_hosts.items() if host != name}
 

@@ -30,6 +30,8 @@ from peermoe.model.protocol import SHARED
 _EMPTY_TABLE = BlobTable()
 # The first wire protocol whose coordinators keep every blob in `blob_tables`.
 _BLOB_TABLE_PROTOCOL = 4
+# The first one whose snapshots have `DomainIndex.unannounced_holders`.
+_AWAITED_HOLDER_PROTOCOL = 7
 
 
 class RuleViolationError(Exception):
@@ -478,6 +480,10 @@ class LedgerState(msgspec.Struct, kw_only=True):
                 if has_tables and not self.has_blob_tables:
                     self._create_blob_tables()
                 self.has_blob_tables = has_tables
+                if (record.protocol_version or 0) >= _AWAITED_HOLDER_PROTOCOL:
+                    blobs = (blob for table in self.blob_tables.values() for blob in table.blobs.values())
+                    holders = (name for blob in blobs for name in blob.holders)
+                    self.domains.await_holders(filter(self.joined_sequences.__contains__, holders))
             case records.RecordsLost():
                 self._record_loss(record)
             case records.LossAccepted():

@@ -106,7 +106,7 @@ class FailureDomains:
 
     def awaits_share_key(self, author: str) -> bool:
         """Whether the author lacks reserve holders only because a domain has not announced a key yet."""
-        if not (self.declared and self._index.unannounced_members) or self.list_reserve_holders(author):
+        if not (self.declared and self._index.has_unannounced_members) or self.list_reserve_holders(author):
             return False
         if self._key_domains is None:
             names = [*(self._key_owners or ()), *self._index.list_keyless_members()]
