@@ -4,7 +4,8 @@ import pytest
 
 from peermoe.blobs.store import Pin
 from peermoe.coordinator.core import events
-from peermoe.coordinator.core.releases import create_release
+from peermoe.coordinator.core.promotions import describe_release
+from peermoe.coordinator.core.releases import create_release, delete_release
 from peermoe.ledger import records
 from peermoe.ledger.blobs import BlobTable, MergeInputs, Remainder
 from peermoe.protocol import control
@@ -197,6 +198,40 @@ def test_release_with_equal_weights_replaces_only_lost_blobs(is_first_lost):
     create_release(context, "second", 0.0)
     released = driver.view.state.releases.find_version(0, head.digest)
     assert released.blob_digest == (package_digest if is_first_lost else head.blob_digest)
+
+
+@pytest.mark.parametrize(("name", "other"), [("first", "second"), ("second", "first")])
+@pytest.mark.parametrize("deletes_other", [False, True])
+def test_rollback_restores_the_remainder_of_a_release_with_equal_weights(name, other, deletes_other):
+    driver, roots = create_merged_driver()
+    context, state = driver.machine._context, driver.view.state
+    head = state.get_head(0)
+    create_release(context, "first", 0.0)
+    expected = {"first": head.remainder_digest, "second": create_digest("remainder")}
+    for root in roots:
+        driver.send_messages(root, control.Held(Pin(0, 1, expected["second"])))
+    # The merge's step rounds to zero, so all of it is in the remainder.
+    version = {
+        "expert": 0,
+        "lineage": 0,
+        "version": 2,
+        "parent_version": 1,
+        "round": 1,
+        "digest": head.digest,
+    }
+    context.outbox.append_record(
+        records.VersionCommitted(**version, holders=tuple(roots), remainder_digest=expected["second"])
+    )
+    create_release(context, "second", 0.0)
+    if deletes_other:
+        delete_release(context, other)
+    assert expected[name] in {item.remainder_digest for item in state.releases.versions[0].values()}
+    assert describe_release(context, name, CLINICS[0]).blobs[0].digest == head.digest
+    assert driver.send_event(events.RollbackRequested(name))
+    assert state.get_head(0).remainder_digest == expected[name]
+    for remaining in list(state.releases.by_name):
+        delete_release(context, remaining)
+    assert not state.releases.versions[0]
 
 
 def test_merged_input_of_a_remainder_is_copied_although_its_author_is_being_revoked():

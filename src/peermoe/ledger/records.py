@@ -515,6 +515,8 @@ class ReleaseCreated(OperatorRecord, frozen=True, kw_only=True, tag="release_cre
     is_daily: bool = False
     # Heads whose weights an earlier release holds in other blobs, which stay the released ones.
     kept_digests: tuple[str, ...] = ()
+    # Lineages whose head has another remainder than the released version with its weights.
+    separate_lineages: tuple[int, ...] = ()
 
 
 class ReleaseDeleted(OperatorRecord, frozen=True, kw_only=True, tag="release_deleted"):

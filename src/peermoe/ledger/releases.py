@@ -23,12 +23,23 @@ class ReleasedVersion(msgspec.Struct, BlobDigestMixin, gc=False, omit_defaults=T
     generation: int = 0
 
 
-class ReleasedLineage(msgspec.Struct, frozen=True, array_like=True):
+class ReleasedLineage(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     expert: int
     lineage: int
     digest: str
     # Empty for a root lineage, whose members are all other clinics.
     clinics: tuple[str, ...]
+    # The version's number if it has its own entry, because that of its weights has another remainder.
+    own_number: int | None = None
+
+    @property
+    def version_key(self) -> str:
+        """A rollback restores this entry. Clinics serve that of `digest`."""
+        return format_version_key(self.digest, self.own_number)
+
+
+def format_version_key(digest: str, own_number: int | None) -> str:
+    return digest if own_number is None else f"{digest}/{own_number}"
 
 
 class Release(msgspec.Struct, frozen=True):
@@ -51,7 +62,7 @@ class Release(msgspec.Struct, frozen=True):
 class ReleaseIndex(msgspec.Struct):
     # Oldest first.
     by_name: dict[str, Release] = {}
-    # expert -> digest -> version
+    # expert -> digest or `version_key` -> version
     versions: dict[int, dict[str, ReleasedVersion]] = {}
 
     def get_release(self, name: str) -> Release:
@@ -61,14 +72,17 @@ class ReleaseIndex(msgspec.Struct):
             )
         return self.by_name[name]
 
-    def find_version(self, expert: int, digest: str) -> ReleasedVersion | None:
-        versions = self.versions.get(expert)
-        return versions.get(digest) if versions else None
+    def find_version(self, expert: int, digest: str, number: int | None = None) -> ReleasedVersion | None:
+        versions = self.versions.get(expert, {})
+        return versions.get(format_version_key(digest, number)) or versions.get(digest)
 
     def delete_release(self, name: str) -> None:
         del self.by_name[name]
         in_use = {
-            (item.expert, item.digest) for release in self.by_name.values() for item in release.lineages
+            (item.expert, key)
+            for release in self.by_name.values()
+            for item in release.lineages
+            for key in (item.digest, item.version_key)
         }
         for expert, versions in self.versions.items():
             self.versions[expert] = {key: item for key, item in versions.items() if (expert, key) in in_use}

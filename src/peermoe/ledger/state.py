@@ -721,7 +721,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         parent = self._check_successor(record)
         chain = self.lineages[record.lineage]
         target = (
-            self.releases.find_version(record.expert, record.digest)
+            self.releases.find_version(record.expert, record.digest, record.restored_version)
             if record.release in self.releases.by_name
             else self.find_retained_version(record.lineage, record.restored_version)
         )
@@ -856,13 +856,15 @@ class LedgerState(msgspec.Struct, kw_only=True):
         lineages = []
         for lineage, chain in self.lineages.items():
             head = self.get_head(lineage)
-            lineages.append(
-                ReleasedLineage(chain.expert, lineage, head.digest, tuple(sorted(members[lineage])))
+            number = head.number if lineage in record.separate_lineages else None
+            item = ReleasedLineage(
+                chain.expert, lineage, head.digest, tuple(sorted(members[lineage])), number
             )
+            lineages.append(item)
             versions = self.releases.versions.setdefault(chain.expert, {})
-            if head.digest in record.kept_digests and head.digest in versions:
+            if item.version_key in record.kept_digests and head.digest in versions:
                 continue
-            versions[head.digest] = ReleasedVersion(
+            versions[item.version_key] = ReleasedVersion(
                 head.number,
                 head.digest,
                 head.holders,

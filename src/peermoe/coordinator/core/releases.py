@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Iterator
 
 import numpy as np
 
@@ -19,7 +19,8 @@ from peermoe.ledger.records import (
     TrainingPaused,
     TrainingResumed,
 )
-from peermoe.ledger.state import LedgerState
+from peermoe.ledger.releases import ReleasedVersion
+from peermoe.ledger.state import LedgerState, Version
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][\w.+-]{0,63}", re.ASCII)
 # Limited because each ledger snapshot contains every release. The policy keeps only a few, and is exempt.
@@ -83,8 +84,20 @@ def append_release(context: Context, name: str, wall_time: float, *, is_daily: b
             created_at=wall_time,
             is_daily=is_daily,
             kept_digests=tuple(sorted(kept_digests)),
+            separate_lineages=tuple(_iterate_separate_lineages(state, kept_digests)),
         )
     )
+
+
+def _iterate_separate_lineages(state: LedgerState, kept_digests: Container[str]) -> Iterator[int]:
+    """A merge that rounds to zero changes only the remainder, which a rollback must restore too."""
+    shared: dict[tuple[int, str], Version | ReleasedVersion] = {}
+    for lineage, chain in state.lineages.items():
+        head = state.get_head(lineage)
+        kept = state.releases.find_version(chain.expert, head.digest) if head.digest in kept_digests else None
+        other = shared.setdefault((chain.expert, head.digest), kept or head)
+        if (other.remainder_digest, other.remainder_ids) != (head.remainder_digest, head.remainder_ids):
+            yield lineage
 
 
 def delete_release(context: Context, name: str) -> None:

@@ -83,7 +83,7 @@ def roll_back_to_release(
     items = [item for item in state.releases.get_release(name).lineages if model or item.expert != FROZEN]
     members = _list_members(state, items)
     items = [item for item in items if item.lineage in state.lineages or members[item.lineage]]
-    targets = {item.lineage: state.releases.versions[item.expert][item.digest] for item in items}
+    targets = {item.lineage: state.releases.versions[item.expert][item.version_key] for item in items}
     context.rollback_times[name] = context.fleet.now
     if model and state.is_round_open:
         return None
