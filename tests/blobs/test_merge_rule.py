@@ -10,8 +10,16 @@ from peermoe.blobs.merge_rule import (
     advance_history,
     compute_coefficients,
     compute_present_share,
+    measure_scale,
     summarise_histories,
 )
+
+
+def test_part_of_a_merge_has_the_same_coefficients_with_the_scale_of_the_whole():
+    inputs = [MergeInput(f"clinic-{index // 2}", 3**index, 1.5**index, index % 2) for index in range(12)]
+    context = NormContext(has_trainers=True, trainer_count=50)
+    part = compute_coefficients(inputs[8:], context, scale=measure_scale(inputs, context))
+    assert part == compute_coefficients(inputs, context)[8:] != compute_coefficients(inputs[8:], context)
 
 
 def get_values(inputs):

@@ -89,7 +89,7 @@ def summarise_histories(histories: Iterable[NormHistory]) -> NormHistory:
     known = [history for history in known if history.is_from_trainers] or known
     if not known:
         return NO_HISTORY
-    typical_norm = statistics.median_low(history.typical_norm for history in known)
+    typical_norm = statistics.median_low([history.typical_norm for history in known])
     return NormHistory(typical_norm, known[0].is_from_trainers)
 
 

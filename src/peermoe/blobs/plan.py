@@ -76,7 +76,7 @@ class SumNode(msgspec.Struct, frozen=True, array_like=True):
     batch: Batch | None = None
 
     def list_terms(self) -> list[Term]:
-        return [*self.terms, *(term for child in self.children for term in child.list_terms())]
+        return [*self.terms, *chain.from_iterable(map(SumNode.list_terms, self.children))]
 
 
 class BlobSource(msgspec.Struct, frozen=True, array_like=True):
@@ -126,7 +126,7 @@ def create_batch_node(
     get_uplink_mbps: Callable[[str], float] = lambda _: 0.0,
 ) -> SumNode:
     """The fastest peers that hold most of the batch open it: two, or else all roots that are among them."""
-    counts = Counter(peer for term in terms for peer in term.holders)
+    counts = Counter(chain.from_iterable([term.holders for term in terms]))
 
     def rank_peer(peer: Peer) -> tuple[bool, bool, float, int]:
         return (

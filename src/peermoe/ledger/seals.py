@@ -20,6 +20,7 @@ _SPARE_AUTHOR_COUNT: Final = 2
 # Every merged contribution has a positive coefficient.
 MIN_COEFFICIENT: Final = 1e-30
 _MAX_UNIT_EXPONENT: Final = 200
+_get_unit = attrgetter("record.masking.unit")
 
 
 def get_min_author_count(trainer_count: int) -> int:
@@ -29,9 +30,11 @@ def get_min_author_count(trainer_count: int) -> int:
 
 def compute_batch_coefficients(batch: BatchSealed, pending: Mapping[str, Pending]) -> dict[str, float]:
     """Units are powers of two, so each coefficient is exact."""
+    identities, sum_unit = batch.contribution_ids, batch.unit
+    units = map(_get_unit, map(pending.__getitem__, identities))
     return {
-        identity: multiplier * batch.unit / pending[identity].masking.unit if multiplier else MIN_COEFFICIENT
-        for identity, multiplier in zip(batch.contribution_ids, batch.multipliers, strict=True)
+        identity: multiplier * sum_unit / unit if multiplier else MIN_COEFFICIENT
+        for identity, multiplier, unit in zip(identities, batch.multipliers, units, strict=True)
     }
 
 

@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections.abc import Collection, Iterator, Sequence
+from functools import cached_property
 from typing import ClassVar, NoReturn
 
 import msgspec
@@ -84,7 +85,7 @@ class Lineage(msgspec.Struct, kw_only=True):
     norm_history: merge_rule.NormHistory = merge_rule.NO_HISTORY
 
 
-class LedgerState(msgspec.Struct, kw_only=True):
+class LedgerState(msgspec.Struct, kw_only=True, dict=True):
     """Lineages 0 to expert_count - 1, and SHARED, are the roots of the experts with the same index."""
 
     CREDENTIAL_FIELDS: ClassVar = (
@@ -281,7 +282,15 @@ class LedgerState(msgspec.Struct, kw_only=True):
         return self.promotions.is_promoted(release, self.list_enrolled_clinics())
 
     def list_lineages(self, expert: int) -> list[int]:
-        return [lineage for lineage, chain in self.lineages.items() if chain.expert == expert]
+        return list(self._lineages_by_expert.get(expert, ()))
+
+    @cached_property
+    def _lineages_by_expert(self) -> dict[int, list[int]]:
+        """It is in no snapshot. A record that opens or closes a lineage deletes it."""
+        lineages: dict[int, list[int]] = {}
+        for lineage, chain in self.lineages.items():
+            lineages.setdefault(chain.expert, []).append(lineage)
+        return lineages
 
     def get_norm_context(self, lineage: int) -> merge_rule.NormContext:
         return merge_rule.NormContext(
@@ -889,6 +898,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         source = self._get_chain(record.expert, record.source)
         _check_rule(record.lineage == self.next_lineage and record.expert != SHARED, "bad lineage", record)
         self.next_lineage += 1
+        vars(self).pop("_lineages_by_expert", None)
         self.lineages[record.lineage] = Lineage(
             expert=record.expert,
             ancestry=list(source.ancestry),
@@ -920,6 +930,7 @@ class LedgerState(msgspec.Struct, kw_only=True):
         )
         _check_rule(not has_member and not chain.pending, "the lineage is not empty and drained", record)
         del self.lineages[record.lineage]
+        vars(self).pop("_lineages_by_expert", None)
         self._prune_versions(record.expert)
 
 

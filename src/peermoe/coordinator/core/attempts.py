@@ -129,7 +129,7 @@ class Attempt:
         self._times = times
         self._inputs: list[Term | BlobSource] = [*self.terms, *plan.list_sources()]
         self._inputs += [released.term for released in plan.released_terms]
-        self._input_bytes = sum(item.size for item in self._inputs)
+        self._input_bytes = sum([item.size for item in self._inputs])
         self._started_at = context.fleet.now
         self._add_roots(roots)
 

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from functools import cache
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -12,7 +12,7 @@ from peermoe.blobs.coordinates import choose_multipliers
 from peermoe.blobs.plan import SumNode, Term, create_batch_node
 from peermoe.coordinator.core.attempts import HeldContribution
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.keepers import list_keepers
+from peermoe.coordinator.core.keepers import Keepers, list_keepers
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.ledger.pending import Pending
 from peermoe.ledger.records import BatchSealed, ContributionLost
@@ -36,6 +36,11 @@ _MAX_EARLY_GROUP_COUNT = 96
 # Each early seal weighs the whole lineage, so in a larger one several groups share it.
 _MAX_EARLY_SEAL_COUNT = 48
 _MIN_MERGED_PER_LATECOMER = 200
+
+_Sources = tuple[tuple[Peer, ...], tuple[int, ...]]
+_get_clinic = attrgetter("record.clinic")
+_get_seal_fields = attrgetter("record.contribution_id", "record.clinic", "record.masking.unit", "record.norm")
+_get_placement = attrgetter("record.masking.generation", "record.masking.key_holders")
 
 
 @dataclass
@@ -120,32 +125,38 @@ def list_openable_contributions(
     }
     openers = {name for names in holder_lists for name in names[:SHARE_COUNT]}
 
-    is_source = cache(lambda name: name in fleet.inbound_names and is_usable(name))
+    def is_source(name: str) -> bool:
+        return name in fleet.inbound_names and is_usable(name)
 
-    @cache
-    def find_sources(*reports: tuple[str, int]) -> tuple[tuple[Peer, ...], tuple[int, ...]] | None:
-        """Return the usable keepers and their seeds, if those can unmask. A whole group has the same."""
-        keepers = list_keepers(dict(reports), is_source)
+    def find_sources(reports: Keepers) -> _Sources | None:
+        """Return the usable keepers and their seeds, if those can unmask."""
+        keepers = list_keepers(dict(sorted(reports.items())), is_source)
         seed_sets = tuple(keepers.values())
         return (tuple(fleet.list_peers(keepers)), seed_sets) if can_unmask(seed_sets) else None
 
+    # A group's contributions follow each other, and have the same holders.
+    previous_holders, previous_sources, get_reports = dict[str, int](), None, context.holdings.get_reports
     # By the sequence of their batch, which is 0 until they are sealed, and by their generation.
     groups: dict[tuple[int, int], list[HeldContribution]] = defaultdict(list)
     for identity, pending in chain.pending.items():
         author, masking = pending.record.clinic, pending.record.masking
-        if not masking or identity in excluded or (not pending.batch and fleet.is_retiring(author)):
+        if not masking or identity in excluded:
             continue
-        reports = context.holdings.get_reports(get_pending_pin(pending))
+        if fleet.revocations and not pending.batch and fleet.is_retiring(author):
+            continue
+        reports = get_reports(get_pending_pin(pending))
         holders = reports.copy()
         # A listed author costs a message. An unlisted one that opens the batch needs two responders.
         if author not in openers:
             holders.pop(author, None)
-        if sources := find_sources(*sorted(holders.items())) or find_sources(*sorted(reports.items())):
+        if holders != previous_holders:
+            previous_holders, previous_sources = holders, find_sources(holders)
+        if sources := previous_sources or find_sources(reports):
             groups[pending.batch, masking.generation].append(HeldContribution(pending, reports, *sources))
 
     def is_complete(sequence: int, group: list[HeldContribution]) -> bool:
         if not sequence:
-            return _count_clinics(held.pending for held in group) >= MIN_TERM_COUNT
+            return _count_clinics([held.pending for held in group]) >= MIN_TERM_COUNT
         return sequence in chain.batches and len(group) == len(chain.batches[sequence].contribution_ids)
 
     return [held for (sequence, _), group in groups.items() if is_complete(sequence, group) for held in group]
@@ -161,7 +172,7 @@ def plan_batches(
     chain, members = context.state.lineages[lineage], context.fleet.members
     masked = {term.contribution_id: term for term in terms if term.known_seeds}
     for group in _partition_contributions(
-        item for item in map(chain.pending.__getitem__, masked) if not item.batch
+        [item for item in map(chain.pending.__getitem__, masked) if not item.batch]
     ):
         _seal_batch(context, group, masked)
 
@@ -195,19 +206,20 @@ def retire_lost_contribution(context: Context, lost: Pending) -> None:
 
 
 def _seal_batch(context: Context, group: Sequence[Pending], terms: Mapping[str, Term]) -> None:
-    coefficients = [terms[item.record.contribution_id].coefficient for item in group]
-    clinics, units = [item.record.clinic for item in group], [item.masking.unit for item in group]
-    limited = limit_coefficients(clinics, coefficients, units, [item.record.norm for item in group])
+    identities, clinics, units, norms = zip(*map(_get_seal_fields, group), strict=True)
+    limited = limit_coefficients(clinics, [terms[key].coefficient for key in identities], units, norms)
     multipliers, unit = choose_multipliers(limited, units, MAX_MULTIPLIER_SUM)
     # No coefficient may exceed 1, so a term below the sum's unit is rounded to nothing, unless it is needed.
     for sum_unit in (unit, min(unit, *units)):
-        capped = [min(item, int(own / sum_unit)) for item, own in zip(multipliers, units, strict=True)]
+        capped = multipliers
+        if max(multipliers) > min(units) / sum_unit:
+            capped = [min(item, int(own / sum_unit)) for item, own in zip(multipliers, units, strict=True)]
         if is_batch_concealing(clinics, capped):
             context.outbox.append_record(
                 BatchSealed(
                     expert=group[0].record.expert,
                     lineage=group[0].record.lineage,
-                    contribution_ids=tuple(item.record.contribution_id for item in group),
+                    contribution_ids=identities,
                     multipliers=tuple(capped),
                     unit=sum_unit,
                 )
@@ -218,9 +230,11 @@ def _seal_batch(context: Context, group: Sequence[Pending], terms: Mapping[str, 
 def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[Pending]]:
     """Yield one batch for each basis and group of holders, so that an opener has its terms already."""
     by_holders: dict[tuple[int, frozenset[str]], list[Pending]] = defaultdict(list)
+    by_ranking: dict[tuple[int, tuple[str, ...]], list[Pending]] = {}
     for item in contributions:
-        masking = item.masking
-        by_holders[masking.generation, frozenset(masking.key_holders[:SHARE_COUNT])].append(item)
+        if (group := by_ranking.get(ranking := _get_placement(item))) is None:
+            group = by_ranking[ranking] = by_holders[ranking[0], frozenset(ranking[1][:SHARE_COUNT])]
+        group.append(item)
     groups: dict[tuple[int, frozenset[str]], list[Pending]] = {}
     for (generation, holders), group in sorted(by_holders.items(), key=lambda item: -_count_clinics(item[1])):
         ranks = {key: (len(key[1] & holders), -len(groups[key])) for key in groups if key[0] == generation}
@@ -232,11 +246,11 @@ def _partition_contributions(contributions: Iterable[Pending]) -> Iterator[list[
             groups[generation, holders] = group
     for group in groups.values():
         # Each part gets an equal number of every clinic's contributions.
-        group.sort(key=lambda item: item.record.clinic)
+        group.sort(key=_get_clinic)
         part_count = math.ceil(len(group) / MAX_BATCH_SIZE)
         parts = (group[index::part_count] for index in range(part_count))
         yield from (part for part in parts if _count_clinics(part) >= MIN_TERM_COUNT)
 
 
 def _count_clinics(contributions: Iterable[Pending]) -> int:
-    return len({item.record.clinic for item in contributions})
+    return len(set(map(_get_clinic, contributions)))

@@ -512,7 +512,7 @@ class MergeTracker:
             round=self._state.round_number,
             holders=tuple(holders),
             contributions=tuple(
-                MergedContribution(key, coefficients[key]) for key in pending if key in coefficients
+                [MergedContribution(key, coefficients[key]) for key in pending if key in coefficients]
             ),
             step_digest=result.step_digest,
             remainder_digest=result.remainder_digest,
