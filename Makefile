@@ -5,7 +5,7 @@ VENV ?= .venv
 test test-all: export PYTHONHASHSEED ?= 0
 
 # An installation compiles them.
-KERNEL_SOURCES = $(wildcard src/peermoe/model/transformer/*.c)
+KERNEL_SOURCES = $(wildcard src/peermoe/model/*.c)
 
 .PHONY: demo test test-all test-long-faults test-lower-bounds lint
 

@@ -1,7 +1,6 @@
 """Measures one large clinic's CPU time, latency and bytes with the transformer, on one core.
 
-For a processor with only AVX2, set ONEDNN_MAX_CPU_ISA=AVX2 MKL_ENABLE_INSTRUCTIONS=AVX2
-ATEN_CPU_CAPABILITY=avx2, and pass --options '{"bfloat16": false}'.
+For a processor with only AVX2, set NPY_DISABLE_CPU_FEATURES="X86_V4 AVX512_ICL".
 """
 
 import argparse

@@ -4,36 +4,35 @@ import numpy as np
 import pytest
 
 from peermoe.errors import InputError
+from peermoe.model import kernels
 from peermoe.model.factors import Factors
 from peermoe.model.transformer.files import find_encoder_files
+from tests.support.kernels import instruction_set
 from tests.support.tiny_encoder import write_tiny_encoder
 
 torch, transformers = pytest.importorskip("torch"), pytest.importorskip("transformers")
 
-from peermoe.model.transformer import bert, kernels  # noqa: E402
+from peermoe.model.transformer import bert  # noqa: E402
 from peermoe.model.transformer.encoder import Encoder  # noqa: E402
 from peermoe.model.transformer.layer_weights import LayerWeights  # noqa: E402
+
+__all__ = ["instruction_set"]
 
 # Every remainder of a tile's rows and of a vector's lanes, and a note of three windows.
 TEXTS = [*("a b c d e f g h i j k l m n o p q r"[: 2 * count] for count in range(18)), "x y " * 150]
 
 
-@pytest.fixture(params=["avx2", "avx512"])
-def encoders(request, tmp_path, monkeypatch):
+@pytest.fixture
+def encoders(instruction_set, tmp_path, monkeypatch):
     """Return an encoder with kernels and one without. The weights are large enough for uneven attention."""
-    if (kernels.find_instruction_set() or "") < request.param:
-        pytest.skip(f"the processor lacks {request.param}")
     model = transformers.AutoModel.from_pretrained(write_tiny_encoder(tmp_path))
     for tensor in model.parameters():
         tensor.data += 0.2 * torch.randn_like(tensor)
     model.save_pretrained(tmp_path)
-    monkeypatch.setattr(kernels, "find_instruction_set", lambda: request.param)
-    kernels._load_library.cache_clear()
     compiled = Encoder(find_encoder_files(str(tmp_path)), lambda _: 2)
     assert compiled.has_kernels
     monkeypatch.setattr(bert, "has_kernels", lambda _: False)
-    yield compiled, Encoder(find_encoder_files(str(tmp_path)), lambda _: 2)
-    kernels._load_library.cache_clear()
+    return compiled, Encoder(find_encoder_files(str(tmp_path)), lambda _: 2)
 
 
 def draw_factors(encoder, rank):

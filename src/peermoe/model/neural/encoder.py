@@ -15,6 +15,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from peermoe.errors import InputError
+from peermoe.model.neural.minilm import MiniLm
 
 # onnxruntime and the hub client report to their vendors by default. They read these variables when they load.
 os.environ.update(ORT_DISABLE_TELEMETRY="1", HF_HUB_DISABLE_TELEMETRY="1")
@@ -24,6 +25,7 @@ Embeddings = NDArray[np.float16]
 DEFAULT_ENCODER: Final = "Xenova/all-MiniLM-L6-v2"
 # The commit on which the defaults were tuned.
 _DEFAULT_REVISION: Final = "751bff37182d3f1213fa05d7196b954e230abad9"
+DEFAULT_DIGEST: Final = "39250fa46bc33621cbd48a15bd642c173f2def745ed2265285489993a828b84f"
 _TOKENIZER_FILE: Final = "tokenizer.json"
 # In order of preference. The quantised file is a quarter of the size and three times as fast.
 _MODEL_FILES: Final = ("onnx/model_quantized.onnx", "onnx/model.onnx", "model_quantized.onnx", "model.onnx")
@@ -151,8 +153,9 @@ def _download_files(name: str, revision: str) -> EncoderFiles:
 class Encoder:
     """Thread-safe. The network is loaded when the first text that is not cached arrives."""
 
-    def __init__(self, files: EncoderFiles) -> None:
-        self._files = files
+    def __init__(self, files: EncoderFiles, uses_kernels: bool = False) -> None:
+        """`uses_kernels` requires the default encoder's files."""
+        self._files, self._uses_kernels = files, uses_kernels
         self._lock = threading.Lock()
         self._runtime: tuple[Any, Any] | None = None
         self.encode_cached_text = functools.lru_cache(_CACHED_TEXT_COUNT)(self.encode_text)
@@ -163,14 +166,8 @@ class Encoder:
         Texts are not batched: a quantised network scales its activations per batch, so a text's embedding,
         and with it the prediction, would depend on the other texts.
         """
-        tokenizer, session = self._load_runtime()
-        token_ids = np.array([tokenizer.encode(text[:_MAX_TEXT_LENGTH]).ids], np.int64)
-        inputs = {
-            "input_ids": token_ids,
-            "attention_mask": np.ones_like(token_ids),
-            "token_type_ids": np.zeros_like(token_ids),
-        }
-        states = session.run(None, {entry.name: inputs[entry.name] for entry in session.get_inputs()})[0]
+        tokenizer, compute_states = self._load_runtime()
+        states = compute_states(tokenizer.encode(text[:_MAX_TEXT_LENGTH]).ids)
         mean = states.reshape(-1, states.shape[-1]).mean(axis=0)
         return np.asarray(mean / max(np.linalg.norm(mean), 1e-12), np.float16)
 
@@ -178,23 +175,34 @@ class Encoder:
         """Raises InputError if the files are not a usable encoder."""
         try:
             return len(self.encode_text("fever"))
+        except InputError:
+            raise
         except Exception as error:
             raise InputError(f"cannot run the encoder {self._files.model}: {error!r}") from error
 
     def _load_runtime(self) -> tuple[Any, Any]:
         with self._lock:
             if self._runtime is None:
-                self._runtime = _create_runtime(self._files)
+                self._runtime = _create_runtime(self._files, self._uses_kernels)
             return self._runtime
 
 
-def _create_runtime(files: EncoderFiles) -> tuple[Any, Any]:
+def _create_runtime(files: EncoderFiles, uses_kernels: bool) -> tuple[Any, Any]:
+    """Return the tokenizer, and a function from token ids to their states."""
     import tokenizers
 
     tokenizer = tokenizers.Tokenizer.from_file(str(files.tokenizer))
     tokenizer.no_padding()
     tokenizer.enable_truncation(_MAX_TOKEN_COUNT)
-    return tokenizer, create_session(files.model)
+    if uses_kernels:
+        return tokenizer, MiniLm(files.model).compute_states
+    return tokenizer, functools.partial(_run_session, create_session(files.model))
+
+
+def _run_session(session: Any, token_ids: list[int]) -> Any:
+    row = np.array([token_ids], np.int64)
+    inputs = {"input_ids": row, "attention_mask": np.ones_like(row), "token_type_ids": np.zeros_like(row)}
+    return session.run(None, {entry.name: inputs[entry.name] for entry in session.get_inputs()})[0]
 
 
 def create_session(model: Path | bytes) -> Any:

@@ -38,7 +38,9 @@ class NeuralModel:
         if has_encoder:
             files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
             self._digest = files.check_digest(options.encoder_digest)
-            self._encoder = Encoder(files)
+            self._encoder = Encoder(files, options.uses_kernels())
+            # It is part of the keys of stored embeddings.
+            self._digest += " kernels" * options.uses_kernels()
         self._cache_directory = cache_directory
         self._multipliers = [partial(self._multiply_initial, expert) for expert in range(spec.expert_count)]
         self._has_shared_codes = options.shared_initial_codes

@@ -7,8 +7,9 @@ from typing import Final, Literal
 import msgspec
 
 from peermoe.errors import InputError
+from peermoe.model import kernels
 from peermoe.model.builtin import spec as builtin
-from peermoe.model.neural.encoder import DEFAULT_ENCODER, Encoder, find_encoder_files
+from peermoe.model.neural.encoder import DEFAULT_DIGEST, DEFAULT_ENCODER, Encoder, find_encoder_files
 from peermoe.model.protocol import ModelSpec
 
 MODEL_NAME: Final = "neural"
@@ -32,6 +33,12 @@ class Options(builtin.Options, frozen=True, kw_only=True):
     train_dense: bool = True
     # Whether the initial hidden layers are shifted views of one sequence. Release 0.1.0 stored no value.
     shared_initial_codes: bool = False
+    # Whether the default encoder runs in the kernels. They round differently, so only a new network has True.
+    encoder_kernels: bool = False
+
+    def uses_kernels(self) -> bool:
+        is_supported = self.encoder_digest == DEFAULT_DIGEST and kernels.find_instruction_set() is not None
+        return self.encoder_kernels and is_supported
 
 
 def read_options(spec: ModelSpec) -> Options:
@@ -48,6 +55,7 @@ def create_spec(
     """Needs the encoder, to pin its digest and to measure its dimension."""
     expert_bytes = DEFAULT_EXPERT_BYTES if expert_bytes is None else expert_bytes
     defaults = {**builtin.NEW_NETWORK_OPTIONS, "shared_initial_codes": True, "routed_experts_per_round": 8}
+    defaults["encoder_kernels"] = True
     parsed = builtin.parse_options({**defaults, **(options or {})}, Options)
     if "routed_precision" not in (options or {}):
         # With many labels, a routed linear layer memorises which of them its few notes had, and then
@@ -59,7 +67,6 @@ def create_spec(
 
     files = find_encoder_files(parsed.encoder, parsed.encoder_revision, parsed.encoder_digest)
     digest = files.check_digest(parsed.encoder_digest)
-    dimension = Encoder(files).measure_dimension()
     source = parsed.encoder if files.revision else str(Path(parsed.encoder).resolve())
     parsed = msgspec.structs.replace(
         parsed,
@@ -67,6 +74,7 @@ def create_spec(
         encoder_revision=files.revision,
         encoder_digest=parsed.encoder_digest or digest,
     )
+    dimension = Encoder(files, parsed.uses_kernels()).measure_dimension()
 
     linear_bytes = 4 * len(labels) * spec.expert_shapes["linear"][1]
     unit_bytes = 4 * (dimension + len(labels))

@@ -8,18 +8,12 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from peermoe.model import kernels
 from peermoe.model.protocol import Vector
-from peermoe.model.transformer import kernels
 from peermoe.model.transformer.layer_weights import LayerWeights, LossGradient, Windows
 from peermoe.model.transformer.options import LAYER_PREFIX
 
 _MODEL_TYPES: Final = ("bert", "roberta", "xlm-roberta")
-# In the order of the kernels.
-_LINEAR_NAMES: Final = (
-    *("attention.self.query", "attention.self.key", "attention.self.value", "attention.output.dense"),
-    *("intermediate.dense", "output.dense"),
-)
-_NORM_NAMES: Final = ("attention.output.LayerNorm", "output.LayerNorm")
 # The activations of so many tokens stay in the cache. A longer note has a pass of its own.
 _MAX_PASS_TOKEN_COUNT: Final = 128
 
@@ -67,8 +61,8 @@ class _Description:
         self._pretrained, self._arrays = parameters, list[Tensor]()
         self.layers = (kernels.Layer * len(indices))()
         for layer, prefix in zip(self.layers, (f"{LAYER_PREFIX}{index}." for index in indices), strict=True):
-            layer.linears[:] = [self._describe_linear(prefix + name) for name in _LINEAR_NAMES]
-            layer.norms[:] = [self._describe_norm(prefix + name) for name in _NORM_NAMES]
+            layer.linears[:] = [self._describe_linear(prefix + name) for name in kernels.LINEAR_NAMES]
+            layer.norms[:] = [self._describe_norm(prefix + name) for name in kernels.NORM_NAMES]
 
     def _get_address(self, tensor: Tensor, shape: tuple[int, ...]) -> int:
         """The kernels check nothing."""
@@ -90,10 +84,10 @@ class _Description:
     def _describe_linear(self, name: str) -> kernels.Linear:
         matrix = self._parameters[matrix_name := f"{name}.weight"]
         (row_count, width), linear = matrix.shape, kernels.Linear()
-        linear.output_width, linear.input_width, linear.matrix = row_count, width, matrix.packed.data_ptr()
+        linear.output_width, linear.input_width, linear.matrix = row_count, width, matrix.packed.ctypes.data
         linear.bias, linear.bias_gradient = self._describe_vector(f"{name}.bias")
         if self.is_training:
-            linear.transposed = matrix.transposed.data_ptr()
+            linear.transposed = matrix.transposed.ctypes.data
         if matrix_name in self._factors:
             left, right = self._factors[matrix_name]
             linear.rank = rank = right.shape[1]

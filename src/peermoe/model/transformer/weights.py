@@ -15,9 +15,9 @@ from torch.nn.utils.rnn import pad_sequence
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import FactoredMatrix, Factors
+from peermoe.model.kernels import PackedMatrix
 from peermoe.model.protocol import Vector
 from peermoe.model.transformer.encoder import Encoder
-from peermoe.model.transformer.kernels import PackedMatrix
 from peermoe.model.transformer.layer_weights import FactorPairs, LayerWeights, Windows
 from peermoe.model.transformer.linear import pack_matrix
 
@@ -67,7 +67,7 @@ class _Version:
         for name in () if encoder.has_kernels else self._matrix_names:
             pack_matrix(self.float32[name])
 
-    def prepare_training(self) -> list[Tensor]:
+    def prepare_training(self) -> list[object]:
         """Pack the matrices for the kernels' backward pass."""
         return [item.transposed for item in self.float32.values() if isinstance(item, PackedMatrix)]
 

@@ -1,7 +1,8 @@
 /* The forward and backward pass of BERT's layers. See kernels.py and journal/transformer-kernels.md.
  *
- * Matrix products have 16-bit operands and exact 32-bit sums. No row's result depends on another note's rows.
- * Every width is a multiple of 32, and a head's of 16. Arrays are row-major, with one row per token.
+ * Matrix products have 16-bit or 8-bit operands, and exact sums. No result depends on another note's rows.
+ * Every width is a multiple of 32, or of 64 with 8 bits, and a head's of 16.
+ * Arrays are row-major, with one row per token.
  */
 
 #include <immintrin.h>
@@ -14,8 +15,9 @@ enum { LANES = 16, TILE_ROWS = 12 };
 #else
 enum { LANES = 8, TILE_ROWS = 6 };
 #endif
-/* A packed matrix has panels of this many outputs. Packed inputs have chunks of this many 16-bit pairs. */
-enum { PANEL_WIDTH = 2 * LANES, CHUNK_PAIRS = 16 };
+/* A packed matrix has panels of this many outputs. Its rows and the inputs' are 32-bit words of two or four
+ * values, in chunks of this many words. */
+enum { PANEL_WIDTH = 2 * LANES, CHUNK_WORDS = 16 };
 enum { QUERY, KEY, VALUE, ATTENTION_OUTPUT, EXPANSION, CONTRACTION, LINEAR_COUNT };
 /* MXCSR: round to nearest, mask all exceptions, and flush subnormal values to zero. */
 enum { FLOAT_MODE = 0x9fc0 };
@@ -33,9 +35,10 @@ typedef int16_t Shorts __attribute__((vector_size(2 * LANES), aligned(2), may_al
 #define FOR(index, count) for (Size index = 0; index < (count); index++)
 #define FOR_VECTORS(index, count) for (Size index = 0; index < (count); index += LANES)
 
-/* outputs = inputs @ (matrix + left @ right).T + bias. `left_gradient` has the shape of left.T. */
+/* outputs = inputs @ (matrix + left @ right).T + bias. `left_gradient` has the shape of left.T.
+ * `max_input_norm` is 0 for a matrix of `pack_matrix`, and otherwise at most the result of `pack_codes`. */
 typedef struct {
-    Size input_width, output_width, rank;
+    Size input_width, output_width, rank, max_input_norm;
     const int32_t *matrix, *transposed;
     const float *bias, *left, *right;
     float *bias_gradient, *left_gradient;
@@ -71,15 +74,29 @@ INLINE Floats compute_maximum(Floats a, Floats b) { return select_lanes(a > b, a
 
 INLINE Floats compute_magnitude(Floats values) { return (Floats)((Integers)values & INT32_MAX); }
 
-INLINE float sum_lanes(Floats values) {
+/* Both instruction sets add in the same order, since rounding to 8 bits would amplify any difference. */
+typedef __m256 Sums;
+
+INLINE Sums add_lanes(Sums sums, Floats values) {
+    /* This keeps the addition from being fused with a product. */
+    __asm__("" : "+v"(values));
 #ifdef __AVX512VNNI__
-    return _mm512_reduce_add_ps(values);
+    return sums + _mm512_castps512_ps256(values) + _mm512_extractf32x8_ps(values, 1);
 #else
-    __m128 sums = _mm256_extractf128_ps(values, 1) + _mm256_castps256_ps128(values);
-    sums += _mm_movehl_ps(sums, sums);
-    return sums[0] + sums[1];
+    return sums + values;
 #endif
 }
+
+/* Lane k of the result has the lanes k and k + 4. */
+INLINE __m128 fold_sums(Sums sums) { return _mm256_extractf128_ps(sums, 1) + _mm256_castps256_ps128(sums); }
+
+INLINE float finish_sums(Sums sums) {
+    __m128 folded = fold_sums(sums);
+    folded += _mm_movehl_ps(folded, folded);
+    return folded[0] + folded[1];
+}
+
+INLINE float sum_lanes(Floats values) { return finish_sums(add_lanes((Sums){0}, values)); }
 
 INLINE float find_max_lane(Floats values) {
     float maximum = values[0];
@@ -168,8 +185,8 @@ static float quantise_row(int32_t *out, Size chunk_stride, const float *row, Siz
     /* The constant exceeds the squares that underflow. A NaN reaches the outputs through `scale`. */
     float by_norm = sqrtf(sum_lanes(squares) + 1e-30f) / MAX_NORM, by_peak = find_max_lane(peaks) / INT16_MAX;
     float scale = by_peak > by_norm ? by_peak : by_norm, factor = 1 / scale;
-    for (; width; width -= 2 * CHUNK_PAIRS, row += 2 * CHUNK_PAIRS, out += chunk_stride)
-        UNROLL FOR_VECTORS(k, 2 * CHUNK_PAIRS)
+    for (; width; width -= 2 * CHUNK_WORDS, row += 2 * CHUNK_WORDS, out += chunk_stride)
+        UNROLL FOR_VECTORS(k, 2 * CHUNK_WORDS)
             *(Shorts *)(out + k / 2) = __builtin_convertvector(round_values(VECTOR(row + k) * factor), Shorts);
     return scale;
 }
@@ -187,12 +204,81 @@ void pack_matrix(int32_t *out, const Strided *matrix, const Strided *left, const
         copy_matrix(workspace, width, rows, PANEL_WIDTH, width);
         add_product(workspace, width, left_rows, right, width, PANEL_WIDTH, width, rank);
         FOR(n, PANEL_WIDTH) {
-            scales[start + n] = quantise_row(pairs, CHUNK_PAIRS, workspace + n * width, width);
+            scales[start + n] = quantise_row(pairs, CHUNK_WORDS, workspace + n * width, width);
             FOR(k, width / 2) out[k * PANEL_WIDTH + n] = pairs[k];
         }
         rows.values += PANEL_WIDTH * rows.row_stride, left_rows.values += PANEL_WIDTH * left_rows.row_stride;
     }
     _mm_setcsr(mode);
+}
+
+/* Without VNNI, a chunk's 8-bit products are added in two 16-bit lanes for each output: those of each word's
+ * first two values, and the others. This saves half of the multiplications. A lane starts at minus the
+ * share of the inputs' offset and may wrap around, but the Cauchy-Schwarz inequality bounds its final sum. */
+enum { INPUT_OFFSET = 128, CHUNK_BYTES = 4 * CHUNK_WORDS };
+
+/* Like `quantise_row`, for bytes. No lane's inputs exceed `max_norm`. */
+static float quantise_bytes(int32_t *out, Size chunk_stride, const float *row, Size width, float max_norm) {
+    Floats peaks = {0};
+    float max_squares = 1e-30f;
+    for (const float *chunk = row; chunk < row + width; chunk += CHUNK_BYTES) {
+        Sums squares = {0};
+        UNROLL FOR_VECTORS(k, CHUNK_BYTES) {
+            squares = add_lanes(squares, VECTOR(chunk + k) * VECTOR(chunk + k));
+            peaks = compute_maximum(peaks, compute_magnitude(VECTOR(chunk + k)));
+        }
+        UNROLL FOR(half, 2) {
+            float sum = fold_sums(squares)[2 * half] + fold_sums(squares)[2 * half + 1];
+            max_squares = sum > max_squares ? sum : max_squares;
+        }
+    }
+    float by_norm = sqrtf(max_squares) / max_norm, by_peak = find_max_lane(peaks) / INT8_MAX;
+    float scale = by_peak > by_norm ? by_peak : by_norm, factor = 1 / scale;
+#define ROUND(k) (round_values(VECTOR(row + (k)) * factor) + INPUT_OFFSET)
+    for (; width; width -= CHUNK_BYTES, row += CHUNK_BYTES, out += chunk_stride)
+#ifdef __AVX512VNNI__
+        UNROLL FOR_VECTORS(k, CHUNK_BYTES) _mm_storeu_si128((void *)(out + k / 4), _mm512_cvtepi32_epi8((__m512i)ROUND(k)));
+#else
+        UNROLL for (Size k = 0; k < CHUNK_BYTES; k += 32) {
+            __m256i bytes = _mm256_packus_epi16(_mm256_packs_epi32((__m256i)ROUND(k), (__m256i)ROUND(k + 8)),
+                                                _mm256_packs_epi32((__m256i)ROUND(k + 16), (__m256i)ROUND(k + 24)));
+            *(Integers *)(out + k / 4) = (Integers)_mm256_permutevar8x32_epi32(bytes, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+        }
+#endif
+    return scale;
+}
+
+/* Pack codes of -64 to 64, whose pairs' products cannot saturate,
+ * into `row_count * (width / 64 * 17 + 1)` integers. Each chunk begins with its
+ * initial sums. Return the largest norm that a lane's inputs may have before they are rounded. */
+Size pack_codes(int32_t *out, const int8_t *codes, const float *scales, Size row_count, Size width) {
+    int32_t max_squares = 1;
+    for (Size start = 0; start < row_count; start += PANEL_WIDTH)
+        for (Size k = 0; k < width; k += CHUNK_BYTES, out += (CHUNK_WORDS + 1) * PANEL_WIDTH) FOR(n, PANEL_WIDTH) {
+            const int8_t *chunk = codes + (start + n) * width + k;
+            int32_t sums[2] = {0}, squares[2] = {0};
+            FOR(i, CHUNK_BYTES) sums[i / 2 % 2] -= INPUT_OFFSET * chunk[i], squares[i / 2 % 2] += chunk[i] * chunk[i];
+            FOR(half, 2) max_squares = squares[half] > max_squares ? squares[half] : max_squares;
+#ifdef __AVX512VNNI__
+            out[n] = sums[0] + sums[1];
+#else
+            out[n] = (uint16_t)sums[0] | (uint32_t)sums[1] << 16;
+#endif
+            FOR(word, CHUNK_WORDS) memcpy(out + (word + 1) * PANEL_WIDTH + n, chunk + 4 * word, 4);
+        }
+    memcpy(out, scales, row_count * sizeof(float));
+    /* Rounding adds up to sqrt(32) / 2. */
+    return INT16_MAX / sqrt(max_squares) - 3;
+}
+
+INLINE Integers add_byte_products(Integers sums, Integers a, Integers b) {
+#ifdef __AVX512VNNI__
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sums) : "v"(a), "v"(b));
+#else
+    Integers products;
+    __asm__("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0" : "+x"(sums), "=&x"(products) : "x"(a), "x"(b));
+#endif
+    return sums;
 }
 
 INLINE Integers add_pair_products(Integers sums, Integers a, Integers b) {
@@ -214,22 +300,37 @@ typedef struct {
     uintptr_t prefetch_address;
 } Tile;
 
-INLINE void add_integer_tile(Tile tile, int row_count) {
+INLINE void add_integer_tile(Tile tile, int row_count, int has_bytes) {
     Integers sums[TILE_ROWS][2];
-    UNROLL FOR(r, row_count) sums[r][0] = sums[r][1] = (Integers){0};
+    /* These stay in memory, since `sums` need all registers. */
+    volatile Integers totals[TILE_ROWS][2];
+    const int has_lanes = has_bytes && LANES == 8;
+    UNROLL FOR(r, row_count) UNROLL FOR(v, 2) {
+        sums[r][v] = (Integers){0};
+        if (has_lanes) totals[r][v] = sums[r][v];
+    }
     FOR(chunk, tile.chunk_count) {
-        _Pragma("GCC unroll 2") FOR(k, CHUNK_PAIRS) {
+        if (has_bytes) {
+            UNROLL FOR(r, row_count) UNROLL FOR(v, 2)
+                sums[r][v] = *(Integers *)(tile.panel + v * LANES) + (has_lanes ? (Integers){0} : sums[r][v]);
+            tile.panel += PANEL_WIDTH;
+        }
+        /* Around a loop, GCC would spill the sums. */
+        UNROLL FOR(k, CHUNK_WORDS) {
             Integers first = *(Integers *)tile.panel, second = *(Integers *)(tile.panel + LANES);
             __builtin_prefetch((const void *)tile.prefetch_address, 0, 2);
             UNROLL FOR(r, row_count) {
-                Integers pair = (Integers){0} + tile.inputs[r * CHUNK_PAIRS + k];
-                sums[r][0] = add_pair_products(sums[r][0], pair, first);
-                sums[r][1] = add_pair_products(sums[r][1], pair, second);
+                Integers word = (Integers){0} + tile.inputs[r * CHUNK_WORDS + k];
+                sums[r][0] = (has_bytes ? add_byte_products : add_pair_products)(sums[r][0], word, first);
+                sums[r][1] = (has_bytes ? add_byte_products : add_pair_products)(sums[r][1], word, second);
             }
             tile.panel += PANEL_WIDTH, tile.prefetch_address += tile.prefetch_step;
         }
-        tile.inputs += TILE_ROWS * CHUNK_PAIRS;
+        tile.inputs += TILE_ROWS * CHUNK_WORDS;
+        if (has_lanes) UNROLL FOR(r, row_count) UNROLL FOR(v, 2)
+            totals[r][v] = add_pair_products(totals[r][v], sums[r][v], (Integers){0} + 0x10001);
     }
+    if (has_lanes) UNROLL FOR(r, row_count) UNROLL FOR(v, 2) sums[r][v] = totals[r][v];
     UNROLL FOR(r, row_count) UNROLL FOR(v, 2)
         VECTOR(tile.out + r * tile.out_stride + v * LANES) += __builtin_convertvector(sums[r][v], Floats) *
                                                               (tile.input_scales[r] * VECTOR(tile.panel_scales + v * LANES));
@@ -238,36 +339,46 @@ INLINE void add_integer_tile(Tile tile, int row_count) {
 /* The arrays in `Pass.workspace`. Those from `projections` on are kept for each layer's backward pass. */
 typedef struct {
     Size token_count, width, inner_width, end;
-    int32_t *pairs;
+    int32_t *words;
     float *scales, *left, *hidden_gradients, *transposed, *probabilities, *score_gradients, *context, *inner;
     float *projections[3], *hidden[LINEAR_COUNT], *normalised[2], *inverse_deviations[2], *derivatives;
 } Arrays;
 
-static void quantise_inputs(const Arrays *arrays, const float *inputs, Size width) {
-    FOR(m, arrays->token_count) {
-        int32_t *out = arrays->pairs + m / TILE_ROWS * TILE_ROWS * width / 2 + m % TILE_ROWS * CHUNK_PAIRS;
-        arrays->scales[m] = quantise_row(out, TILE_ROWS * CHUNK_PAIRS, inputs + m * width, width);
+static void quantise_inputs(const Arrays *arrays, const float *inputs, Size width, Size max_norm) {
+    Size word_count = width / (max_norm ? 4 : 2), stride = TILE_ROWS * CHUNK_WORDS;
+    for (Size m = 0; m < arrays->token_count; m++, inputs += width) {
+        int32_t *out = arrays->words + m / TILE_ROWS * TILE_ROWS * word_count + m % TILE_ROWS * CHUNK_WORDS;
+        arrays->scales[m] = max_norm ? quantise_bytes(out, stride, inputs, width, max_norm)
+                                     : quantise_row(out, stride, inputs, width);
     }
 }
 
 /* out += (the last quantised inputs) @ matrix.T */
-static void add_packed_product(const Arrays *arrays, float *out, const int32_t *matrix, Size width, Size depth) {
+INLINE void add_packed_product(const Arrays *arrays, float *out, const int32_t *matrix, Size width, Size depth,
+                               int has_bytes) {
     Size row_count = arrays->token_count, tile_count = (row_count + TILE_ROWS - 1) / TILE_ROWS;
+    Size word_count = depth / (has_bytes ? 4 : 2), chunk_count = word_count / CHUNK_WORDS;
+    Size row_length = word_count + has_bytes * chunk_count, panel_bytes = PANEL_WIDTH * row_length * sizeof(int32_t);
     /* The matrix is in no cache, so each tile prefetches its share of the next panel. */
-    Size prefetch_step = (PANEL_WIDTH * sizeof(int32_t) + tile_count - 1) / tile_count, pair_count = depth / 2;
+    Size prefetch_step = panel_bytes / (word_count * tile_count) + 1;
     for (Size n = 0; n < width; n += PANEL_WIDTH) for (Size m = 0; m < row_count; m += TILE_ROWS) {
-        const int32_t *panel = matrix + n * pair_count;
+        const int32_t *panel = matrix + n * row_length;
         Tile tile = {
-            out + m * width + n, arrays->pairs + m * pair_count, panel, arrays->scales + m,
-            (const float *)(matrix + width * pair_count) + n, width, pair_count / CHUNK_PAIRS, prefetch_step,
-            (uintptr_t)(panel + PANEL_WIDTH * pair_count) + m / TILE_ROWS * pair_count * prefetch_step,
+            out + m * width + n, arrays->words + m * word_count, panel, arrays->scales + m,
+            (const float *)(matrix + width * row_length) + n, width, chunk_count, prefetch_step,
+            (uintptr_t)panel + panel_bytes + m / TILE_ROWS * word_count * prefetch_step,
         };
-#define CASE(count) case count: if (count < TILE_ROWS) { add_integer_tile(tile, count); continue; } break;
+#define CASE(count) case count: if (count < TILE_ROWS) { add_integer_tile(tile, count, has_bytes); continue; } break;
         switch (row_count - m) {
             CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) CASE(7) CASE(8) CASE(9) CASE(10) CASE(11)
         }
-        add_integer_tile(tile, TILE_ROWS);
+        add_integer_tile(tile, TILE_ROWS, has_bytes);
     }
+}
+
+static __attribute__((noinline)) void add_16_bit_product(const Arrays *arrays, float *out, const int32_t *matrix,
+                                                         Size width, Size depth) {
+    add_packed_product(arrays, out, matrix, width, depth, 0);
 }
 
 /* The parts of a layer */
@@ -277,12 +388,16 @@ static void transpose_left(const Arrays *arrays, const Linear *linear) {
                 linear->output_width);
 }
 
-/* Add the outputs to `out`. `inputs` must have been quantised. */
+/* Add the outputs to `out`. The key and the value reuse the quantised inputs of the query. */
 static void add_linear(const Arrays *arrays, const Layer *layer, int index, float *out, const float *inputs) {
     const Linear *linear = &layer->linears[index];
     Size row_count = arrays->token_count, width = linear->output_width, rank = linear->rank;
     FOR(m, row_count) FOR_VECTORS(n, width) VECTOR(out + m * width + n) += VECTOR(linear->bias + n);
-    add_packed_product(arrays, out, linear->matrix, width, linear->input_width);
+    if (index != KEY && index != VALUE) quantise_inputs(arrays, inputs, linear->input_width, linear->max_input_norm);
+    if (linear->max_input_norm)
+        add_packed_product(arrays, out, linear->matrix, width, linear->input_width, 1);
+    else
+        add_16_bit_product(arrays, out, linear->matrix, width, linear->input_width);
     if (!rank) return;
     transpose_left(arrays, linear);
     project_rows(arrays->hidden[index], inputs, linear->right, row_count, rank, linear->input_width);
@@ -299,8 +414,8 @@ static void differentiate_linear(const Arrays *arrays, const Layer *layer, int i
     add_product(linear->left_gradient, width, (Strided){arrays->hidden[index], 1, rank}, gradients, width, rank,
                 width, row_count);
     if (!out) return;
-    quantise_inputs(arrays, gradients, width);
-    add_packed_product(arrays, out, linear->transposed, input_width, width);
+    quantise_inputs(arrays, gradients, width, 0);
+    add_16_bit_product(arrays, out, linear->transposed, input_width, width);
     transpose_left(arrays, linear);
     project_rows(arrays->hidden_gradients, gradients, arrays->left, row_count, rank, width);
     add_product(out, input_width, (Strided){arrays->hidden_gradients, rank, 1}, linear->right, input_width,
@@ -310,11 +425,11 @@ static void differentiate_linear(const Arrays *arrays, const Layer *layer, int i
 static void normalise_rows(const Pass *pass, const Arrays *arrays, const Layer *layer, int index, float *row) {
     const Norm *norm = &layer->norms[index];
     for (Size m = 0, width = arrays->width; m < arrays->token_count; m++, row += width) {
-        Floats sums = {0}, squares = {0};
-        FOR_VECTORS(n, width) sums += VECTOR(row + n);
-        float mean = sum_lanes(sums) / width;
-        FOR_VECTORS(n, width) squares += (VECTOR(row + n) - mean) * (VECTOR(row + n) - mean);
-        float inverse = arrays->inverse_deviations[index][m] = 1 / sqrt(sum_lanes(squares) / width + pass->epsilon);
+        Sums sums = {0}, squares = {0};
+        FOR_VECTORS(n, width) sums = add_lanes(sums, VECTOR(row + n));
+        float mean = finish_sums(sums) / width;
+        FOR_VECTORS(n, width) squares = add_lanes(squares, (VECTOR(row + n) - mean) * (VECTOR(row + n) - mean));
+        float inverse = arrays->inverse_deviations[index][m] = 1 / sqrt(finish_sums(squares) / width + pass->epsilon);
         FOR_VECTORS(n, width) {
             Floats normalised = (VECTOR(row + n) - mean) * inverse;
             if (pass->is_training) VECTOR(arrays->normalised[index] + m * width + n) = normalised;
@@ -365,11 +480,13 @@ static void multiply_heads(const Arrays *arrays, float *out, const float *a, con
 static void apply_softmax(float *row, Size length, float scale) {
     for (Size m = 0, stride = round_up(length, LANES); m < length; m++, row += stride) {
         for (Size n = length; n < stride; n++) row[n] = -INFINITY;
-        Floats maxima = VECTOR(row), sums = {0};
+        Floats maxima = VECTOR(row);
+        Sums sums = {0};
         FOR_VECTORS(n, stride) maxima = compute_maximum(maxima, VECTOR(row + n));
         float maximum = find_max_lane(maxima);
-        FOR_VECTORS(n, stride) sums += VECTOR(row + n) = compute_exponential((VECTOR(row + n) - maximum) * scale);
-        float inverse = 1 / sum_lanes(sums);
+        FOR_VECTORS(n, stride)
+            sums = add_lanes(sums, VECTOR(row + n) = compute_exponential((VECTOR(row + n) - maximum) * scale));
+        float inverse = 1 / finish_sums(sums);
         FOR_VECTORS(n, stride) VECTOR(row + n) *= inverse;
     }
 }
@@ -424,7 +541,7 @@ static Arrays locate_arrays(const Pass *pass, Size layer_index) {
         if (pass->window_lengths[window] > max_length) max_length = round_up(pass->window_lengths[window], LANES);
     Arrays arrays = {.token_count = count, .width = width, .inner_width = inner_width};
 #define RESERVE(count) reserve_floats(pass, &arrays, count)
-    arrays.pairs = (int32_t *)RESERVE(round_up(count, TILE_ROWS) * max_width / 2);
+    arrays.words = (int32_t *)RESERVE(round_up(count, TILE_ROWS) * max_width / 2);
     arrays.scales = RESERVE(count);
     arrays.left = RESERVE(pass->max_rank * max_width);
     arrays.hidden_gradients = RESERVE(count * pass->max_rank);
@@ -455,17 +572,13 @@ void run_forward(const Pass *pass, float *states) {
         const Layer *layer = &pass->layers[layer_index];
         const Arrays arrays = locate_arrays(pass, layer_index);
         Size size = arrays.token_count * arrays.width, inner_size = arrays.token_count * arrays.inner_width;
-        quantise_inputs(&arrays, states, arrays.width);
         FOR(index, 3) add_linear(&arrays, layer, index, clear_floats(arrays.projections[index], size), states);
         clear_floats(arrays.context, size);
         run_attention(pass, &arrays, NULL);
-        quantise_inputs(&arrays, arrays.context, arrays.width);
         add_linear(&arrays, layer, ATTENTION_OUTPUT, states, arrays.context);
         normalise_rows(pass, &arrays, layer, 0, states);
-        quantise_inputs(&arrays, states, arrays.width);
         add_linear(&arrays, layer, EXPANSION, clear_floats(arrays.inner, inner_size), states);
         apply_gelu(arrays.inner, arrays.derivatives, inner_size);
-        quantise_inputs(&arrays, arrays.inner, arrays.inner_width);
         add_linear(&arrays, layer, CONTRACTION, states, arrays.inner);
         normalise_rows(pass, &arrays, layer, 1, states);
     }

@@ -2,19 +2,28 @@
 
 import ctypes
 import threading
+import zlib
 from collections.abc import Sequence
 from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, Final
 
 import numpy as np
-import torch
-from torch import Tensor
+from numpy._core._multiarray_umath import __cpu_features__  # type: ignore[import-not-found]
+from numpy.typing import NDArray
 
 from peermoe.errors import InputError
 from peermoe.model.factors import Factors
 from peermoe.model.protocol import Vector
 
+# A layer's parts by BERT's names, in the order of `Layer`.
+LINEAR_NAMES: Final = (
+    *("attention.self.query", "attention.self.key", "attention.self.value", "attention.output.dense"),
+    *("intermediate.dense", "output.dense"),
+)
+NORM_NAMES: Final = ("attention.output.LayerNorm", "output.LayerNorm")
+_CACHE_LINE_BYTES: Final = 64
+_MAX_CODE, _CODE_CHUNK_LENGTH = 64, 64
 # A layer's widths, and an attention head's, must be multiples of these.
 WIDTH_STEP, HEAD_WIDTH_STEP = 32, 16
 # In floats, for each thread. A new array of this size would cost a page fault every 4 kB.
@@ -29,7 +38,7 @@ def _declare_fields(field_type: Any, names: str) -> list[tuple[str, Any]]:
 
 
 class Linear(ctypes.Structure):
-    _fields_ = _declare_fields(_Size, "input_width output_width rank") + _declare_fields(
+    _fields_ = _declare_fields(_Size, "input_width output_width rank max_input_norm") + _declare_fields(
         _Address, "matrix transposed bias left right bias_gradient left_gradient"
     )
 
@@ -57,38 +66,61 @@ class _Strided(ctypes.Structure):
 
 
 def find_instruction_set() -> str | None:
-    """Return None on a processor for which there are no kernels. ATEN_CPU_CAPABILITY limits the choice."""
-    name = torch.backends.cpu.get_cpu_capability()
-    if name == "AVX512" and torch.cpu.get_capabilities().get("avx512_vnni"):
+    """Return None on a processor for which there are no kernels."""
+    if all(__cpu_features__.get(name) for name in ("AVX512_SKX", "AVX512VNNI")):
         return "avx512"
-    return "avx2" if name in ("AVX2", "AVX512") else None
+    return "avx2" if all(__cpu_features__.get(name) for name in ("AVX2", "FMA3")) else None
 
 
 @cache
 def _load_library() -> ctypes.CDLL:
-    path = Path(__file__).with_name(f"kernels-{find_instruction_set()}.so")
+    # In a checkout, the library of an earlier source could misread the structures.
+    source = Path(__file__).with_suffix(".c")
+    path = source.with_name(f"kernels-{find_instruction_set()}-{zlib.crc32(source.read_bytes()):08x}.so")
     if not path.exists():
         raise InputError(
-            f"the transformer model needs {path}, which the installation compiles; install a C compiler "
+            f"the encoder needs {path}, which the installation compiles; install a C compiler "
             "(gcc or clang), and then peermoe again. In a checkout, run: python scripts/build_kernels.py"
         )
     library = ctypes.CDLL(str(path))
     library.pack_matrix.argtypes = [*[_Address] * 4, *[_Size] * 3, _Address]
-    library.measure_workspace.restype = _Size
+    library.pack_codes.argtypes = [*[_Address] * 3, _Size, _Size]
+    library.measure_workspace.restype = library.pack_codes.restype = _Size
     return library
+
+
+def _allocate_words(count: int) -> NDArray[np.uint8]:
+    """The result begins at a cache line."""
+    array = np.empty(4 * count + _CACHE_LINE_BYTES, np.uint8)
+    return array[-array.ctypes.data % _CACHE_LINE_BYTES :]
+
+
+def pack_codes(codes: NDArray[np.int8], scales: Vector) -> tuple[NDArray[np.uint8], int]:
+    """Return the matrix `codes * scales[:, None]` for 8-bit products, and its `Linear.max_input_norm`."""
+    (row_count, width), codes = codes.shape, np.ascontiguousarray(codes, np.int8)
+    scales = np.ascontiguousarray(scales, np.float32).reshape(row_count)
+    if (
+        row_count % WIDTH_STEP
+        or width % _CODE_CHUNK_LENGTH
+        or max(-int(codes.min()), codes.max()) > _MAX_CODE
+    ):
+        raise ValueError(f"codes of shape {codes.shape} exceed {_MAX_CODE} or do not fill whole chunks")
+    packed = _allocate_words(row_count * (width // 4 + width // _CODE_CHUNK_LENGTH + 1))
+    addresses = (array.ctypes.data for array in (packed, codes, scales))
+    return packed, _load_library().pack_codes(*addresses, row_count, width)
 
 
 def _describe_matrix(matrix: Vector) -> Any:
     return ctypes.byref(_Strided(matrix.ctypes.data, *(size // matrix.itemsize for size in matrix.strides)))
 
 
-def _pack_matrix(matrix: Vector, left: Vector, right: Vector) -> Tensor:
+def _pack_matrix(matrix: Vector, left: Vector, right: Vector) -> NDArray[np.uint8]:
     (row_count, width), right = matrix.shape, np.ascontiguousarray(right)
-    packed = torch.empty(row_count * (width // 2 + 1), dtype=torch.int32)
-    workspace = torch.empty((WIDTH_STEP + 1) * width, dtype=torch.float32)
+    packed = _allocate_words(row_count * (width // 2 + 1))
+    workspace = _allocate_words((WIDTH_STEP + 1) * width)
     operands = _describe_matrix(matrix), _describe_matrix(left), right.ctypes.data
     _load_library().pack_matrix(
-        packed.data_ptr(), *operands, row_count, width, len(right), workspace.data_ptr()
+        packed.ctypes.data, *operands, row_count, width, len(right), workspace.ctypes.data
     )
     return packed
 
@@ -106,11 +138,11 @@ class PackedMatrix:
         return PackedMatrix(self._pretrained, (*self._changes, change))
 
     @cached_property
-    def packed(self) -> Tensor:
+    def packed(self) -> NDArray[np.uint8]:
         return _pack_matrix(*self._combine_changes())
 
     @cached_property
-    def transposed(self) -> Tensor:
+    def transposed(self) -> NDArray[np.uint8]:
         matrix, left, right = self._combine_changes()
         return _pack_matrix(matrix.T, right.T, left.T)
 
@@ -142,12 +174,12 @@ class LayerPass:
         if (length := _load_library().measure_workspace(ctypes.byref(self._pass))) > (
             _RETAINED_WORKSPACE_LENGTH
         ):
-            self._workspace = torch.empty(length, dtype=torch.float32)
+            self._workspace = _allocate_words(length)
         else:
             if not hasattr(_workspaces, "array"):
-                _workspaces.array = torch.empty(_RETAINED_WORKSPACE_LENGTH, dtype=torch.float32)
+                _workspaces.array = _allocate_words(_RETAINED_WORKSPACE_LENGTH)
             self._workspace = _workspaces.array
-        self._pass.workspace = self._workspace.data_ptr()
+        self._pass.workspace = self._workspace.ctypes.data
 
     def run_forward(self, states: Vector) -> None:
         """`states` is a contiguous array of shape (tokens, width), and is replaced with the outputs."""
