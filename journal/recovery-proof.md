@@ -12,7 +12,7 @@ If all witnesses answer, the newest log is the only one there is, and it is prov
 | Wait 0.5 s for every connected witness | The former rule. A pause or a partition defeats it. Deleted, with the separate voter count for retries. |
 | Discount only in the recovery | A superseded coordinator still commits with the restored domain and the third one. The schedules find that in 3 of 80 seeds. |
 | Discount every restarted witness | A restart of all nodes would need an operator. |
-| Never commit on one domain alone | It would cover a domain with most witnesses too, but two absent witnesses of five would then stop the ledger. Not built. |
+| Never commit on one domain alone | Two absent witnesses of five can then stop the ledger. Built later, [for three domains](#a-domain-with-most-witnesses). |
 | Infer a witness's committed batches from the number of commits in flight | Failed epochs leave longer uncommitted suffixes, so it gives false alarms (by reading). Each `Append` carries the committed index instead, and the witness stores it. |
 
 Witnesses that are alone in their domain need no confirmation, because every quorum covers one old disk. A network without shared domains sends no further request.
@@ -44,5 +44,16 @@ A restarted witness in a shared domain costs one call to each witness. Consent e
 | The commit's discount | 3 |
 | Empty witnesses prove nothing | 2 |
 
-**Limits.** A domain with a majority of the witnesses can commit alone, so its old disks look like a restart of all nodes. That includes a majority of the founders, until another founder has stored the additions.
-A witness learns of a commit with the next batch, so it does not protect its last one. Nor can it check that a snapshot beyond its log descends from that log. Networks of `cluster up` have no founding marks, so the loss of every disk looks like a new network there.
+**Limits.** A witness learns of a commit with the next batch, so it does not protect its last one. Networks of `cluster up` have no founding marks, so the loss of every disk looks like a new network there.
+
+## A domain with most witnesses
+
+Such a domain could commit alone, and its old disks then looked like a restart of all nodes. The witnesses' states are equal in both cases, so either that commit waits or every restart needs a consent.
+
+**Rule.** If the witnesses' hosts are in three domains or more, a commit needs witnesses of two. An addition needs two of the previous witnesses' domains whenever they have two, so that a restored domain finds the added witnesses.
+Confirmed reads, admissions and leases store no record, and keep the plain majority. A witness without a host counts as no domain, or else revoking a lost domain's hosts would stop the ledger.
+
+**Cost.** Only layouts with a majority in one domain pay. With three, one and one witnesses, a commit waits for the faster of the two remote ones, and their joint failure stops the ledger, as it already stopped a takeover.
+A failure of the last remote founder during an addition stops the ledger until it returns or is replaced.
+
+**Limit.** With two domains, the rule would let the smaller one's failure stop the ledger, and with four and one witnesses a single node's. The fault model covers one of at least three domains, so that layout keeps its availability.

@@ -322,6 +322,9 @@ ADDITION_MUTATIONS = {
         "ledger", "peermoe.ledger.replication.Replication.list_unconfirmed", lambda *_: set()
     ),
     "empty-founders-recover": Mutation("ledger", "peermoe.ledger.recovery._is_proven", _trust_all_answers),
+    "one-domain-commits": Mutation(
+        "ledger", "peermoe.ledger.membership.Membership.is_spread", lambda *_: True
+    ),
     "no-joint-quorums": Mutation(
         "ledger", "peermoe.ledger.state.Membership", lambda original, names, _: original(names)
     ),

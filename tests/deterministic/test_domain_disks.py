@@ -83,12 +83,10 @@ class DomainDiskSchedule(AdditionSchedule):
                 self.reset_connection(other, coordinator)
 
     def lose_disk(self, name, _, is_newest_image=False):
-        """A domain with most founders needs the added witnesses, and only its empty disks can be detected."""
         names = self.list_domain(name)
         has_most_founders = len(set(names).intersection(self.names[:5])) > 2
-        if self.unrepaired or (has_most_founders and not self.has_nine_witnesses()):
+        if self.unrepaired or (is_old := self.draw_old_disks(has_most_founders)) is None:
             return
-        is_old = not has_most_founders and self.random.random() < 0.8
         self.counts["old_domains" if is_old else "empty_domains"] += 1
         self.expiry_step = self.repaired_step
         old_index = -1 if is_newest_image else self.random.randrange(1, len(self.witnesses[name].images))
@@ -99,9 +97,22 @@ class DomainDiskSchedule(AdditionSchedule):
             node.database.deserialize(node.images[index])
         self.restart_domain(name, None)
 
+    def draw_old_disks(self, has_most_founders):
+        """Return whether a domain's disks are old instead of empty, or None if it must keep them."""
+        if has_most_founders:
+            return False if self.has_nine_witnesses() else None
+        return self.random.random() < 0.8
+
     def has_nine_witnesses(self):
         membership = replay_batches(self.read_tail(len(self.acknowledged))).membership
         return len(membership.names) == 9 and not membership.previous
+
+
+class OldFoundersSchedule(DomainDiskSchedule):
+    """A domain with most founders returns with old disks too, also before the additions."""
+
+    def draw_old_disks(self, has_most_founders):
+        return True
 
 
 @pytest.mark.parametrize("first_seed", mark_exhaustive([0, 40, 80], excluding=[0]))
@@ -110,7 +121,24 @@ def test_lost_domains_keep_every_acknowledged_batch(first_seed):
     assert min(counts[name] for name in ("additions", "old_domains", "empty_domains")) > 10
 
 
+@pytest.mark.parametrize("first_seed", mark_exhaustive([0, 40, 80], excluding=[0]))
+def test_old_domain_with_most_founders_keeps_every_acknowledged_batch(first_seed):
+    counts = run_schedules(range(first_seed, first_seed + 40), OldFoundersSchedule)
+    assert min(counts[name] for name in ("additions", "old_domains")) > 10
+
+
 @pytest.mark.parametrize("name", ["old-domain-recovers", "old-domain-commits", "empty-founders-recover"])
 def test_schedules_detect_a_missing_proof(name):
-    with apply_mutation(name), pytest.raises(AssertionError, match=r"acknowledged"):
+    # Otherwise a founder in another domain has the additions, which protects against empty founders too.
+    second_name = "one-domain-commits" if name == "empty-founders-recover" else None
+    with (
+        apply_mutation(name),
+        apply_mutation(second_name),
+        pytest.raises(AssertionError, match=r"acknowledged"),
+    ):
         run_schedules(range(400), DomainDiskSchedule)
+
+
+def test_schedules_detect_a_commit_in_one_domain():
+    with apply_mutation("one-domain-commits"), pytest.raises(AssertionError, match=r"acknowledged"):
+        run_schedules(range(400), OldFoundersSchedule)

@@ -4,6 +4,7 @@ import pytest
 
 from peermoe.coordinator.core.events import EnrolmentDecided
 from peermoe.data.links import Link
+from peermoe.errors import RefusalError
 from peermoe.ledger.records import LossAccepted
 from tests.deterministic.failover import find_active
 from tests.deterministic.hourly_network import open_network
@@ -113,6 +114,40 @@ def test_stopped_coordinator_names_accept_loss_only_with_a_recovery_quorum(netwo
     restart_nodes({node: node.stop_process() for node in list_hosts(network, "east")})
     network.advance_time(10)
     assert active.process.run_function(active.service.ledger.describe_wait).endswith(f"{remedy}`")
+
+
+def test_domain_with_most_witnesses_waits_for_a_witness_of_another():
+    links = [Link(100, 100, True, domain) for domain in ("east", "east", "east", "north", "west")]
+    with open_network(0, len(links), 8, links=links) as network:
+        active, (north,), (west,) = (
+            find_active(network),
+            list_hosts(network, "north"),
+            list_hosts(network, "west"),
+        )
+        service, image = active.service, north.stop_process()
+        network.advance_time(10)
+        check = active.process.run_function(
+            active.tasks.start_task,
+            catch_refusal(service.ledger.check_majority_without(f"witness-{west.name}")),
+        )
+        network.run_until(check.done)
+        assert "only one domain's witnesses" in check.result()
+        west.stop_process()
+        network.advance_time(10)
+        active.process.run_function(service.get_core().send_event, EnrolmentDecided([LossAccepted()]))
+        network.advance_time(30)
+        assert service.progress.sequence < service.get_view().state.sequence
+        assert "a commit needs witnesses in two domains" in active.process.run_function(
+            service.ledger.describe_wait
+        )
+        north.start_process(image)
+        network.run_until(lambda: service.progress.sequence == service.get_view().state.sequence, 30)
+
+
+async def catch_refusal(call):
+    with pytest.raises(RefusalError) as error:
+        await call
+    return str(error.value)
 
 
 def test_restart_of_all_nodes_and_then_the_loss_of_a_domain_need_no_consent(network):

@@ -10,10 +10,10 @@ from tests.ledger.test_replication import GENESIS, NAMES, create_witness, exchan
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 
-@mark_known_bug("Old disks in a domain with most witnesses can lose records")
+@mark_known_bug("With witnesses in two domains, the larger one's old disks can lose records")
 def test_old_domain_with_a_majority_loses_no_record_that_it_committed_alone():
     witnesses = {name: create_witness() for name in NAMES}
-    writer = declare_domains(witnesses, "xxxyz")
+    writer = declare_domains(witnesses, "xxxyy")
     old_disks = {name: copy_witness(witness) for name, witness in witnesses.items()}
     assert writer.commit_join("new", "abc")
     recovery = exchange_requests(

@@ -10,7 +10,13 @@ import pytest
 from peermoe.coordinator.replica import Replica
 from peermoe.ledger.batch import SequenceGapError, create_genesis_batch, encode_payload, replay_batches
 from peermoe.ledger.log import LOG_SCHEMA, _compute_checksum
-from peermoe.ledger.records import PLACEHOLDER_PREFIX, ClinicJoined
+from peermoe.ledger.records import (
+    PLACEHOLDER_PREFIX,
+    ClinicJoined,
+    NodeEnrolled,
+    NodeRevoked,
+    WitnessesJoining,
+)
 from peermoe.ledger.recovery import Recovery
 from peermoe.ledger.segment import encode_segment
 from peermoe.ledger.stored_copy import ARCHIVE_NAME, read_stored_state
@@ -114,6 +120,50 @@ def test_one_empty_disk_in_a_restarted_domain_needs_no_consent_if_all_answer(wit
     recovery = exchange_requests(Recovery(replay_batches(tail), tail, "second"), witnesses, NAMES)
     assert recovery.is_proven_for(replay_batches(tail))
     assert Writer(witnesses, NAMES, recovery).commit_join("x", NAMES)
+
+
+@pytest.mark.parametrize("layout", ["xxxyz", ("x", "x", "x", None, None)])
+def test_domain_with_a_majority_commits_nothing_that_its_old_disks_would_lose(witnesses, layout):
+    writer = declare_domains(witnesses, layout)
+    tail, old_disks = list(writer.batches), {name: copy_witness(witnesses[name]) for name in "abc"}
+    poll = writer.replication.start_poll()
+    assert not writer.commit_join("new", "abc")
+    assert writer.replication.confirmed_poll >= poll
+    assert writer.replicate_log("abcd")
+    witnesses |= old_disks
+    recovery = exchange_requests(Recovery(replay_batches(tail), tail, "second"), witnesses, "abce")
+    assert not recovery.adopted
+    assert "new" in Writer(witnesses, NAMES, recovery).state.joined_sequences
+
+
+@pytest.mark.parametrize("layout", ["xxxyy", "xxxxy", "xxxxx"])
+def test_smaller_of_two_domains_can_fail(witnesses, layout):
+    writer = declare_domains(witnesses, layout)
+    assert writer.commit_join("new", "abc")
+    for name in "de":
+        writer.append_record(NodeRevoked(name=name, role="clinic", keys=(name,), reason="revoked"))
+    assert writer.replicate_log("abc")
+
+
+def test_epoch_is_fenced_if_only_one_domain_has_no_higher_promise(witnesses):
+    writer = declare_domains(witnesses, "xxxyz")
+    for name in "de":
+        assert not writer.replication.is_fenced
+        witnesses[name].handle_request(Promise(9, "rival"))
+        assert writer.commit_join(f"after-{name}", NAMES) == (name == "d")
+    assert writer.replication.is_fenced
+
+
+def test_addition_needs_a_founder_outside_the_domain_with_their_majority(witnesses):
+    writer = declare_domains(witnesses, "xxxyy")
+    for name, domain in zip("fghi", "yzzz", strict=True):
+        witnesses[name] = create_witness()
+        writer.append_record(NodeEnrolled(name=name, role="witness", key=name, invitation=name))
+        writer.append_record(ClinicJoined(clinic=name, key=name, domain=domain, witness=name))
+    writer.append_record(WitnessesJoining(names=tuple("fghi")))
+    writer.replication.membership = writer.state.membership
+    assert not writer.replicate_log("abcfghi")
+    assert writer.replicate_log("abcdfghi")
 
 
 def test_doubt_does_not_list_a_witness_that_is_alone_in_its_domain(witnesses):

@@ -7,7 +7,7 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence, Set
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -218,6 +218,13 @@ class LedgerDriver:
                 return True
         return False
 
+    def can_commit(self, names: Set[str], added: Sequence[str] = ()) -> bool:
+        """Whether the witnesses `names` suffice for a commit, or for the addition of `added`."""
+        membership = self.membership
+        if added:
+            membership = Membership((*membership.names, *added), membership.names)
+        return membership.can_commit(names, self.get_known_state().domains.get_witness_domain)
+
     def get_followed_round(self) -> RoundOpened | None:
         """Return the last round that a standby knows of."""
         return self._replica.state.round if self._replica and self.find_leader() else None
@@ -246,15 +253,16 @@ class LedgerDriver:
                 list_enrolled_names() & set(self._witnesses) - {name}
             )
 
-        await self.wait_for_witnesses(self.changed, lambda: len(list_other_voters()) >= majority, 2 * STALL_S)
-        if len(voters := list_other_voters()) < majority:
+        await self.wait_for_witnesses(self.changed, lambda: self.can_commit(list_other_voters()), 2 * STALL_S)
+        if not self.can_commit(voters := list_other_voters()):
             steps = (
                 f"start {other}" if other in list_enrolled_names() else f"invite a host for {other}"
                 for other in sorted(set(self._witnesses) - voters - {name})
             )
+            rest = f"{len(voters)} of the {majority} required" if len(voters) < majority else "one domain's"
             raise RefusalError(
                 "majority_required",
-                f"without the key of {name}, only {len(voters)} of the {majority} required witnesses would "
+                f"without the key of {name}, only {rest} witnesses would "
                 f"vote; first {', '.join(steps)}, and wait until `status` lists each as connected",
             )
 
@@ -298,6 +306,9 @@ class LedgerDriver:
         identities = {connection.identity for connection in self._waiting_views}
         if unclaimed := sorted({name for name, _, key in identities if self._lacks_valid_claim(name, key)}):
             wait = f"{wait}; {_describe_missing_claim(', '.join(unclaimed))}"
+        if self._machine and self.membership.has_majority(responsive) and not self.can_commit(responsive):
+            absent = ", ".join(sorted(set(self._witnesses) - responsive))
+            wait = f"{wait}; a commit needs witnesses in two domains, so start one of {absent}"
         if isinstance(self._machine, Recovery) and self._machine.is_waiting:
             wait = f"{wait}; those that have answered do not prove yet that they have every committed record"
         if isinstance(self._machine, Replication) and (names := self._machine.list_unconfirmed()):
@@ -625,8 +636,7 @@ class LedgerDriver:
             return {}
         names = self._list_responsive().keys()
         conflicts = {name: sequence for name, sequence in self._conflicts.items() if name in names}
-        has_majority = self.membership.has_majority
-        return conflicts if has_majority(names) and not has_majority(names - conflicts.keys()) else {}
+        return conflicts if self.can_commit(names) and not self.can_commit(names - conflicts.keys()) else {}
 
     def _list_responsive(self) -> dict[str, Connection]:
         stalled = self.list_stalled_witnesses()

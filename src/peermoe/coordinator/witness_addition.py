@@ -37,9 +37,11 @@ async def add_witnesses(
                 # The previous witnesses decide until a majority of them has stored the first record.
                 await wait_for_commit()
                 core.send_event(EnrolmentDecided([WitnessesAdded(names=state.joining_witnesses)]))
-        elif names := state.membership.choose_additions(
-            list_ready_witnesses(ledger), state.domains.get_witness_domain
-        ):
+        elif (
+            names := state.membership.choose_additions(
+                list_ready_witnesses(ledger), state.domains.get_witness_domain
+            )
+        ) and ledger.can_commit(ledger.connections.keys() - ledger.list_stalled_witnesses(), names):
             with contextlib.suppress(RefusalError):
                 core.send_event(EnrolmentDecided([WitnessesJoining(names=tuple(names))]))
                 continue

@@ -90,7 +90,8 @@ class DomainIndex(msgspec.Struct):
         return sorted(self.unannounced_holders.union(names))
 
     def get_witness_domain(self, witness: str) -> str | None:
-        return self.by_clinic.get(self.witness_hosts.get(witness, ""))
+        """Return None for a witness without a host, and an empty string if that has no domain."""
+        return self.by_clinic.get(host, "") if (host := self.witness_hosts.get(witness)) else None
 
     def is_spread(self, holders: Sequence[str], author: str = "") -> bool:
         """Holders may share a domain only if they use every available one, except perhaps the author's.

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 MAX_WITNESS_COUNT: Final = 15
 
-# witness -> its host's failure domain
+# witness -> its host's failure domain, which is empty if undeclared, or None without a host
 GetDomain = Callable[[str], str | None]
 
 
@@ -23,6 +23,10 @@ def count_shortfall(domains: Collection[str | None]) -> int:
     """Return how many witnesses a takeover lacks after the worst loss of one of their `domains`."""
     lost_count = max(Counter(filter(None, domains)).values(), default=1)
     return max(count_recovery_quorum(len(domains)) - (len(domains) - lost_count), 0)
+
+
+def count_domains(names: Iterable[str], get_domain: GetDomain) -> int:
+    return len({get_domain(name) or (name,) for name in names})
 
 
 def list_shared_domains(group: Collection[str], get_domain: GetDomain) -> list[set[str]]:
@@ -64,6 +68,22 @@ class Membership(NamedTuple):
     def has_majority(self, names: Iterable[str]) -> bool:
         present = set(names)
         return all(len(present.intersection(group)) >= count_majority(len(group)) for group in self.groups)
+
+    def is_spread(self, names: Set[str], get_domain: GetDomain) -> bool:
+        """Whether a batch that `names` have stored survives the old disks of a domain with a majority.
+
+        With witnesses in two domains, that would let the smaller one's failure stop the ledger. So it then
+        applies only to an addition, without which a restored domain would not know the added witnesses.
+        """
+        return all(
+            count_domains((name for name in group if get_domain(name) is not None), get_domain)
+            < (2 if group is self.previous else 3)
+            or count_domains(names & set(group), get_domain) > 1
+            for group in self.groups
+        )
+
+    def can_commit(self, names: Set[str], get_domain: GetDomain) -> bool:
+        return self.has_majority(names) and self.is_spread(names, get_domain)
 
     def allows_addition(self, names: Collection[str], get_domain: GetDomain) -> bool:
         """An addition never makes the loss of a domain worse."""

@@ -94,9 +94,14 @@ class Replication:
         """Whether this epoch can never commit again. A superseded witness also blocks most admissions."""
         if not self.superseded_count:
             return False
-        members = ((name, self._progress[name]) for name in self.membership.names)
-        voters = {name for name, item in members if item.promised_epoch <= self.epoch and item.is_voter}
-        return not all(self._has_majority(group, voters) for group in self.membership.groups)
+        current = {
+            name for name in self.membership.names if self._progress[name].promised_epoch <= self.epoch
+        }
+        voters = {name for name in current if self._progress[name].is_voter}
+        return not (
+            all(self._has_majority(group, voters) for group in self.membership.groups)
+            and self.membership.is_spread(current, self._get_domain)
+        )
 
     def list_unconfirmed(self) -> set[str]:
         """Return the voters that have restarted, and so may have forgotten the promise of a later epoch."""
@@ -331,7 +336,7 @@ class Replication:
             stop += 1
         return self._tail[start:stop]
 
-    def _compute_majority_value(self, get_value: Callable[[_Progress], int]) -> int:
+    def _compute_majority_value(self, get_value: Callable[[_Progress], int], is_commit: bool = False) -> int:
         """Return the highest value that a majority has reached. Only voters count."""
 
         def get_vote(witness: str) -> int:
@@ -339,17 +344,18 @@ class Replication:
             is_counted = progress.is_voter and progress.confirmed_poll >= self._return_poll
             return get_value(progress) if is_counted else 0
 
-        def compute_group_value(group: Collection[str]) -> int:
-            votes = {name: get_vote(name) for name in group}
-            for value in sorted(votes.values(), reverse=True)[count_majority(len(group)) - 1 :]:
-                if self._has_majority(group, {name for name, vote in votes.items() if vote >= value}):
-                    return value
-            return 0
-
-        return min(map(compute_group_value, self.membership.groups))
+        membership = self.membership
+        votes = {name: get_vote(name) for name in membership.names}
+        for value in sorted(votes.values(), reverse=True)[count_majority(len(votes)) - 1 :]:
+            voters = {name for name, vote in votes.items() if vote >= value}
+            if all(self._has_majority(group, voters) for group in membership.groups) and (
+                not is_commit or membership.is_spread(voters, self._get_domain)
+            ):
+                return value
+        return 0
 
     def _advance_commit(self) -> None:
-        index = self._compute_majority_value(lambda progress: progress.acknowledged_index)
+        index = self._compute_majority_value(lambda progress: progress.acknowledged_index, is_commit=True)
         if index <= self.committed_index or index < self._first_own_index:
             return
         first_index = self._tail[0].index
