@@ -92,6 +92,24 @@ def test_groups_of_large_contributions_have_two_fast_holders_and_one_that_only_r
     assert {fleet.members[name].uplink_mbps for name in counts} == {100, 1000}
 
 
+def test_slow_peer_holds_no_group_that_the_median_peer_can_forward():
+    fleet, _ = create_placement(1000)
+    genesis = replace(create_genesis(expert_count=190, masking=True), encoding="lowrank")
+    spec = replace(genesis.model, expert_shapes={"weight": (1000, 1000)}, ranks=({"weight": Rank(0, 19)},))
+    placement = Placement(fleet, create_state(replace(genesis, model=spec)), UpdateCodec(spec, "lowrank"))
+    for name in fleet.members:
+        placement.add_peer(name)
+    lineages = {
+        name: {expert: expert for expert in (0, *(1 + (6 * index + offset) % 189 for offset in range(6)))}
+        for index, name in enumerate(fleet.members)
+    }
+    for _ in range(4):
+        placement.rebalance_groups()
+        placement.assign_holders(lineages)
+    holders = placement.list_loaded_peers(includes_substitutes=False)
+    assert {fleet.members[name].uplink_mbps for name in holders} == {100, 1000}
+
+
 def test_load_follows_bandwidth():
     fleet, placement = create_placement(1000)
     for index, name in enumerate(fleet.members):

@@ -1,6 +1,7 @@
 """The frames, probes and reads that a round of a large fleet costs the coordinator."""
 
 import itertools
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -11,6 +12,7 @@ from peermoe.config import RoundConfig
 from peermoe.coordinator.archive import Archive
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.replicas import ReplicaIndex
+from peermoe.coordinator.monitor import Monitor
 from peermoe.ledger.log import BatchLog
 from peermoe.ledger.records import ContributionSaved
 from peermoe.masking.shares import get_key_hint
@@ -177,6 +179,18 @@ def test_opening_reaches_the_slowest_author_first():
     network.machine._context.fleet.members["c4"].trained_s, network.messages = 1.0, []
     network.advance_time(10)
     assert network.list_messages(control.RoundOpen)[0][0] == "c4"
+
+
+async def test_unconfirmed_polls_at_a_rounds_peak_share_one_count_of_the_deficits():
+    network = MaskedNetwork(180, start_delay_s=0)
+    network.announce_experts(authors := network.names[:9])
+    monitor = Monitor(SimpleNamespace(get_view=lambda: network.view))
+    with mock.patch("peermoe.coordinator.monitor._COUNTS_MAX_AGE_S_PER_CLINIC", 10):
+        assert monitor._count_deficits(may_be_stale=True).under_replicated_count == 0
+        network.save_contributions(authors[:1])
+        network.set_liveness(network.list_messages(control.Receipt)[0][1].holders[0], False)
+        assert monitor._count_deficits(may_be_stale=True).under_replicated_count == 0
+        assert monitor._count_deficits(may_be_stale=False).under_replicated_count == 1
 
 
 def test_plan_of_the_largest_lineage_leaves_before_further_lineages_are_sealed():

@@ -358,7 +358,8 @@ class Placement:
 
     def _update_costs(self) -> None:
         spec, members = self._state.genesis.model, self._fleet.members
-        self._best_mbps = max((members[name].bandwidth_mbps for name in self._peers), default=0)
+        rates = sorted(members[name].bandwidth_mbps for name in self._peers) or [0.0]
+        self._best_mbps, self._median_mbps = rates[-1], rates[len(rates) // 2]
         self._cohort_size = max(len(members) * spec.experts_per_round / spec.expert_count, 1)
         self._typical = self._estimate_new_work(spec.expert_count - 1, 1)
         # A peer whose cost changed between two rebuilds would leave the heap.
@@ -499,7 +500,9 @@ class Placement:
 
     def _is_passive(self, name: str, group: _Group, holders: list[str]) -> bool:
         """Whether two faster holders forward the uploads and open the batch. A root does that itself."""
-        return group.index > 0 and self._count_faster_holders(name, group.work, holders) >= 2
+        # If the median peer can forward the group, a slower one would only receive it later.
+        is_large = group.work.sent_megabits > _MAX_FORWARDING_S * self._median_mbps
+        return group.index > 0 and is_large and self._count_faster_holders(name, group.work, holders) >= 2
 
     def _count_candidates(self) -> int:
         """With one share for each domain, a save needs two certain shares, so each has a substitute."""
