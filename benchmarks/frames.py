@@ -1,6 +1,7 @@
 """Measures a coordinator's CPU time for one frame, beside that of a bare TLS socket.
 
 python -m benchmarks.frames --connections 1000
+python -m benchmarks.frames --connections 1000 --front-ends
 
 Another process echoes each frame. The caches are flushed between the passes, as the core's work does.
 """
@@ -8,7 +9,6 @@ Another process echoes each frame. The caches are flushed between the passes, as
 import argparse
 import asyncio
 import multiprocessing
-import socket
 import statistics
 import tempfile
 import time
@@ -26,6 +26,7 @@ from peermoe.runtime.tasks import TaskOwner
 from peermoe.transport.allowance import Allowance
 from peermoe.transport.connection import Connection
 from peermoe.transport.endpoint import Endpoint
+from peermoe.transport.front_end import FrontEndPool
 from peermoe.transport.limiter import ByteLimiter
 from peermoe.transport.meter import ByteMeter
 from peermoe.transport.tls import CLINIC_ROLE, COORDINATOR_ROLE
@@ -68,36 +69,42 @@ async def run_clinics(credentials: Credentials, address: str, connection_count: 
     await asyncio.Event().wait()
 
 
-async def run_coordinator(credentials: Credentials, address: str, connection_count: int) -> None:
+async def run_coordinator(credentials: Credentials, address: str, arguments: argparse.Namespace) -> None:
     endpoint = create_endpoint(credentials, counter := Counter(echoes=False), is_clinic=False)
+    connection_count, pool = arguments.connections, FrontEndPool(credentials, min_clinic_count=0)
+    endpoint.front_ends = pool if arguments.front_ends else None
     endpoint.start_listening(address, ByteMeter())
     while len(endpoint.connections) < connection_count:
         await asyncio.sleep(0.5)
     await asyncio.sleep(0.5)
     connections, memory = list(endpoint.connections), np.zeros(8 << 20)
-    sockets: list[socket.socket] = [connection._outflows.stream.socket for connection in connections]
     frame, buffer = bytes([202, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0xC4, 200]) + CONTENT, bytearray(1 << 14)
 
     async def send_frames() -> None:
         counter.count = 0
         for connection in connections:
             connection.send_notification(CONTENT)
-        await asyncio.sleep(0)
+            endpoint.link.uplink.write_batch()
+        # The second iteration writes to the front ends.
+        for _ in range(1 + arguments.front_ends):
+            await asyncio.sleep(0)
 
     async def receive_frames() -> None:
         while counter.count < connection_count:
             await asyncio.sleep(0)
 
     async def send_bare() -> None:
-        for connection in sockets:
-            connection.send(frame)
+        for connection in connections:
+            connection._outflows.stream.socket.send(frame)
 
     async def receive_bare() -> None:
-        for connection in sockets:
-            connection.recv_into(buffer)
+        for connection in connections:
+            connection._outflows.stream.socket.recv_into(buffer)
 
+    bare_steps = () if arguments.front_ends else (send_bare, receive_bare)
+    front_end_s = pool.read_cpu_time()
     times_us: dict[Callable[[], Awaitable[None]], list[float]] = {
-        step: [] for step in (send_frames, receive_frames, send_bare, receive_bare)
+        step: [] for step in (send_frames, receive_frames, *bare_steps)
     }
     for _ in range(PASS_COUNT):
         for step, values in times_us.items():
@@ -107,12 +114,17 @@ async def run_coordinator(credentials: Credentials, address: str, connection_cou
             await step()
             values.append(1e6 * (time.thread_time() - started_s) / connection_count)
     print(", ".join(f"{step.__name__} {statistics.median(us):.1f} us" for step, us in times_us.items()))
+    front_end_us = 1e6 * (pool.read_cpu_time() - front_end_s) / connection_count / PASS_COUNT
+    print(f"front ends, both directions {front_end_us:.1f} us")
+    endpoint.close()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--connections", type=int, default=1000)
-    connection_count, address = parser.parse_args().connections, f"127.0.0.1:{find_free_port()}"
+    parser.add_argument("--front-ends", action="store_true", help="as a large fleet's coordinator")
+    arguments = parser.parse_args()
+    connection_count, address = arguments.connections, f"127.0.0.1:{find_free_port()}"
     raise_descriptor_limit()
     with tempfile.TemporaryDirectory() as name:
         directory, credentials = Path(name), {}
@@ -128,7 +140,7 @@ def main() -> None:
             target=lambda: uvloop.run(run_clinics(credentials[CLINIC_ROLE], address, connection_count)),
             daemon=True,
         ).start()
-        uvloop.run(run_coordinator(credentials[COORDINATOR_ROLE], address, connection_count))
+        uvloop.run(run_coordinator(credentials[COORDINATOR_ROLE], address, arguments))
 
 
 if __name__ == "__main__":

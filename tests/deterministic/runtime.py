@@ -220,7 +220,7 @@ class Process(asyncio.AbstractEventLoop):
 class Stream:
     """Stands for a TlsStream: bytes arrive in order, and only a reset loses any."""
 
-    unsent_bytes, expects_bulk_data = 0, False
+    unsent_bytes, poll_interval_s = 0, 0.0
     hint = ""
 
     def __init__(self, process, identity):

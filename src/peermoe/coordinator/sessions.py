@@ -71,7 +71,7 @@ class Sessions:
         self._inbox = Inbox(core, tasks.stopped)
         self._tasks = tasks
         self._models_digest = compute_models_digest(core.view.state.genesis)
-        self._detector = endpoint.detector
+        self._detector, self._uplink = endpoint.detector, endpoint.link.uplink
         self._wait_for_commit = wait_for_commit
         self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
         self._expansions: dict[Connection, HelloExpansion] = {}
@@ -175,6 +175,7 @@ class Sessions:
                     frames[id(plan)] = plan, link.CompressedFrame(link.compress_frame([plan]))
                 connection.send_notification(frames[id(plan)][1])
             messages[:] = [message for message in messages if type(message) not in _PLAN_TYPES]
+            self._uplink.write_batch()
         return has_plan
 
     def deliver_messages(self, connection: Connection, messages: list[control.CoordinatorMessage]) -> None:
@@ -198,6 +199,7 @@ class Sessions:
             connection.send_notification(
                 link.CompressedFrame(link.compress_frame(frame)) if is_large else frame
             )
+            self._uplink.write_batch()
 
     async def _describe_release(
         self, connection: Connection, request: control.DescribeRelease

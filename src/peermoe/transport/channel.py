@@ -14,7 +14,7 @@ MAX_BODY_BYTES: Final = 512 << 10
 # Linux's default limit for an unprivileged process.
 PIPE_BYTES: Final = 1 << 20
 # A larger batch leaves before the end of the loop's iteration, so that both processes work on a broadcast.
-_BATCH_BYTES: Final = 16 << 10
+_BATCH_BYTES: Final = 64 << 10
 _MAX_READS_PER_WAKEUP: Final = 4
 # From Linux's headers. A Python that was built with old ones lacks it.
 _F_SETPIPE_SZ: Final = 1031

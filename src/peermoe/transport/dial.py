@@ -79,6 +79,9 @@ def create_listener(address: str, backlog: int | None = None) -> socket.socket:
 
 def find_proxy(host: str, port: int) -> Proxy | None:
     """Loopback addresses and the names, addresses and networks in NO_PROXY are dialled directly."""
+    if not any(name.lower() == b"https_proxy" for name in os.environb):
+        # Decoding the whole environment would be a tenth of a new connection's CPU time.
+        return None
     proxies = urllib.request.getproxies_environment()
     if not (url := proxies.get("https")) or host == "localhost":
         return None

@@ -40,7 +40,9 @@ class RemoteStream:
     def __init__(self, local: TlsStream, channel: Channel, stream_id: int) -> None:
         """Takes ownership of `local`, of which it uses only the TCP socket."""
         self.local = local
-        self.is_closed = self.expects_bulk_data = False
+        self.is_closed = False
+        # Without effect: a front end reads all streams in batches.
+        self.poll_interval_s = 0.0
         self.unsent_bytes = 0
         self.on_drained: Callable[[], None] = lambda: None
         self.limit_rate, self.limit_unsent_bytes = local.limit_rate, local.limit_unsent_bytes
@@ -49,7 +51,7 @@ class RemoteStream:
         # The bytes that the kernel is not known to have, and those of them that the open `DRAIN` follows.
         self._unconfirmed_bytes = self._draining_bytes = 0
         self._handshake: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
-        self._on_data: Callable[[memoryview], None]
+        self.on_data: Callable[[memoryview], None]
         self._on_lost: Callable[[str], None] | None = None
         self._loss_reason: str | None = None
 
@@ -61,7 +63,7 @@ class RemoteStream:
         return {"subject": msgspec.msgpack.decode(subject)}
 
     def start_reading(self, on_data: Callable[[memoryview], None], on_lost: Callable[[str], None]) -> None:
-        self._on_data, self._on_lost = on_data, on_lost
+        self.on_data, self._on_lost = on_data, on_lost
         self._channel.send_message(Operation.START_READING, self._id)
 
     def write_data(self, data: bytes) -> None:
@@ -88,11 +90,7 @@ class RemoteStream:
     def handle_message(self, operation: int, body: memoryview) -> None:
         if self.is_closed:
             return
-        if operation == Operation.DATA:
-            if self._meter:
-                self._meter.record_read(len(body))
-            self._on_data(body)
-        elif operation == Operation.DRAIN:
+        if operation == Operation.DRAIN:
             self._unconfirmed_bytes -= self._draining_bytes
             self.unsent_bytes = self._draining_bytes = 0
             if self._unconfirmed_bytes >= _WINDOW_BYTES:
@@ -172,7 +170,12 @@ class FrontEnd:
             stream.local.close()
 
     def _handle_message(self, operation: int, stream_id: int, body: memoryview) -> None:
-        if operation == Operation.CLOSE:
+        if operation == Operation.DATA:
+            if not (stream := self.streams[stream_id]).is_closed:
+                if meter := stream.local.meter:
+                    meter.record_read(len(body))
+                stream.on_data(body)
+        elif operation == Operation.CLOSE:
             self.streams.pop(stream_id).local.close()
         else:
             self.streams[stream_id].handle_message(operation, body)

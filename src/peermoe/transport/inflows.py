@@ -13,6 +13,7 @@ from typing import Final
 from peermoe.transport.frames import BACKGROUND_PRIORITY, LOWEST_PRIORITY, NON_URGENT_PRIORITY, PUSH_BIT, Kind
 from peermoe.transport.meter import estimate_wire_bytes
 from peermoe.transport.outflows import Outflows
+from peermoe.transport.stream import CHUNK_S
 from peermoe.transport.uplink import SAMPLE_S
 
 # The periods that a new urgent download gets for its round trip and TCP's start.
@@ -24,6 +25,9 @@ _MIN_URGENT_SHARE: Final = 1 / 16
 _MIN_SATURATED_SHARE: Final = 1 / 3
 # The time by which the bytes received may be ahead of a bandwidth cap. It covers a resumption's round trip.
 _MAX_EXCESS_S: Final = 2 * SAMPLE_S
+# A round crosses several short flows in sequence, and each ends up to one poll interval late. Shorter
+# intervals double the CPU time of a byte on a slow link.
+_MAX_SHORT_FLOW_BYTES, _SHORT_POLL_INTERVAL_S = 1 << 20, CHUNK_S / 4
 
 
 class Inflow:
@@ -32,7 +36,7 @@ class Inflow:
     def __init__(self, on_data: Callable[[memoryview], None], priority: int) -> None:
         self.on_data = on_data
         self.priority = priority
-        self.flow_id = 0
+        self.flow_id = self.received_bytes = 0
         self.owner: Inflows | None = None
         # None after the last byte; otherwise the sender's RefusalError, or a ConnectionError.
         self.ended: asyncio.Future[Exception | None] = asyncio.get_running_loop().create_future()
@@ -71,14 +75,17 @@ class Inflows:
     def end_flow(self, flow_id: int, error: Exception | None) -> None:
         if flow := self.flows.pop(flow_id, None):
             flow.owner = None
-            self.outflows.stream.expects_bulk_data &= bool(self.flows)
+            if not self.flows:
+                self.outflows.stream.poll_interval_s = 0.0
             self.downlink.count_flow(self, flow, -1)
             if not flow.ended.done():
                 flow.ended.set_result(error)
 
     def receive_chunk(self, flow_id: int, chunk: memoryview, is_last: bool) -> None:
         if flow := self.flows.get(flow_id):
-            self.outflows.stream.expects_bulk_data = True
+            flow.received_bytes += len(chunk)
+            is_awaited = flow.priority < NON_URGENT_PRIORITY and flow.received_bytes < _MAX_SHORT_FLOW_BYTES
+            self.outflows.stream.poll_interval_s = _SHORT_POLL_INTERVAL_S if is_awaited else CHUNK_S
             self.downlink.count_bytes(len(chunk), flow.is_urgent)
             flow.on_data(chunk)
             if is_last:

@@ -480,11 +480,8 @@ class Account:
     @property
     def is_throttled(self) -> bool:
         """Whether either end waits for tokens."""
-        requests = self._limiter._requests
-        return any(
-            self in accounts
-            for accounts in (self._limiter._blocked, requests[Priority.CONTROL], requests[Priority.BULK])
-        )
+        blocked, requests = self._limiter._blocked, self._limiter._requests
+        return self in blocked or self in requests[Priority.CONTROL] or self in requests[Priority.BULK]
 
     def open(self) -> None:
         """Call after the greetings."""
@@ -555,8 +552,9 @@ class Account:
 
     def charge_retransmissions(self, total_bytes: int) -> None:
         """`total_bytes` is the kernel's count, without the headers, which may be as large."""
-        self._limiter.charge_bytes(2 * self.cost_factor * max(total_bytes - self._retransmitted_bytes, 0))
-        self._retransmitted_bytes = total_bytes
+        if total_bytes > self._retransmitted_bytes:
+            self._limiter.charge_bytes(2 * self.cost_factor * (total_bytes - self._retransmitted_bytes))
+            self._retransmitted_bytes = total_bytes
 
     def charge_probe(self) -> None:
         """A probe pays for its answer, so an empty bucket never makes a node look stalled."""

@@ -39,6 +39,8 @@ _MAX_READS_PER_WAKEUP = 64
 _IDLE_S = 4 * TICK_S
 # A shorter write restarts BBR only before its model expires.
 _MIN_PACED_BYTES, _MAX_MODEL_AGE_S = 4096, 5.0
+# uvloop rounds a timer to this, and may fire it that much early.
+_TIMER_RESOLUTION_S = 0.001
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
@@ -46,7 +48,7 @@ class Stream(Protocol):
     """What a connection uses of a `TlsStream`."""
 
     is_closed: bool
-    expects_bulk_data: bool
+    poll_interval_s: float
     on_drained: Callable[[], None]
 
     @property
@@ -137,8 +139,8 @@ class TlsStream:
         self.is_closed = False
         # The data that the kernel has not taken yet.
         self._unsent = bytearray()
-        # While true, a slow sender's data is read in batches, which delays it by up to `CHUNK_S`.
-        self.expects_bulk_data = False
+        # Unless it is 0, a slow sender's data is read in batches, which delays it by up to this time.
+        self.poll_interval_s = 0.0
         # Called when the kernel has taken data that had to wait.
         self.on_drained: Callable[[], None] = lambda: None
         self._descriptor = self.socket.fileno()
@@ -286,9 +288,10 @@ class TlsStream:
 
     def _choose_wakeup(self, is_slow: bool) -> None:
         """On a slow link, each packet of a record would wake the process. Polls share their times."""
-        if is_slow and self.expects_bulk_data:
+        if is_slow and (interval_s := self.poll_interval_s):
             self.stop_reading()
-            self._loop.call_at((self._loop.time() // CHUNK_S + 1.1) * CHUNK_S, self._read_records, True)
+            due_at = (self._loop.time() // interval_s + 1) * interval_s + _TIMER_RESOLUTION_S
+            self._loop.call_at(due_at, self._read_records, True)
         else:
             self._poller.add_reader(self._descriptor, self._read_records)
 

@@ -21,6 +21,7 @@ MIN_CHUNK_BYTES, MAX_CHUNK_BYTES = 4 << 10, 256 << 10
 
 # The event loop serves other work after this many bytes.
 _MAX_FLUSH_BYTES: Final = 1 << 20
+_BATCH_CONNECTION_COUNT: Final = 32
 # With fewer segments in flight, a delayed acknowledgement looks like a queue.
 _MIN_UNACKED_SEGMENTS: Final = 3
 _MIN_FRESH_SEGMENTS: Final = 32
@@ -67,6 +68,12 @@ class Uplink:
         self._dirty[outflows] = None
         if not self._is_flush_scheduled:
             self._schedule_flush()
+
+    def write_batch(self) -> None:
+        """Call it between the connections of a broadcast, whose frames then leave while they are cached."""
+        if len(self._dirty) >= _BATCH_CONNECTION_COUNT:
+            dirty, self._dirty = self._dirty, {}
+            self._write_control(dirty)
 
     def add_bulk(self, outflows: FrameSource) -> None:
         self._ready[outflows] = None
