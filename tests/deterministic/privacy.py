@@ -154,8 +154,8 @@ class PrivacyOracle:
             original(key_pair, private_bytes)
             self._key_owners[key_pair.public_key] = _get_node_name()
 
-        def mask_contribution(original, plaintext, holder_keys, get_random_bytes):
-            masked = original(plaintext, holder_keys, get_random_bytes)
+        def mask_contribution(original, plaintext, *arguments):
+            masked = original(plaintext, *arguments)
             blob = MaskedBlob(masked.blob, Shape(len(plaintext.vector.values), len(plaintext.vector.buffers)))
             values = blob.remove_masks(masked.seeds).values.view(np.int32)
             error = np.abs(values - plaintext.vector.values.view(np.int32)).max()

@@ -14,7 +14,6 @@ from peermoe.clinic.author import Author
 from peermoe.errors import RefusalError
 from peermoe.masking import norms
 from peermoe.masking.contribution import Plaintext, create_plaintext
-from peermoe.masking.primitives import compute_hash
 from peermoe.masking.ring import RingVector
 from peermoe.model.aggregation import add_terms, decode_sums, plan_sums, quantise_update
 from peermoe.model.layout import Layout
@@ -51,7 +50,7 @@ def test_sketches_and_a_blob_do_not_tell_a_right_guess_from_a_wrong_one():
     measured = first[0] - second[1]
 
     def compute_correlation(guess):
-        seed = compute_hash(norms._CONTEXT, blob.data)
+        seed = blob.compute_projection_seed()
         return abs(np.corrcoef(measured, norms._project_vectors([guess.astype(np.int32)], seed))[0, 1])
 
     assert compute_correlation(other) < 0.5

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -234,3 +235,27 @@ def test_a_dominant_clinic_is_limited_by_its_weighted_norm_and_by_its_multiplier
     units = [2.0**-12 * factor for factor in (64, 64, 8, 2)]
     assert limit_coefficients("aabc", coefficients, units, [16] * 4) == [0.125, 0.125, 0.25, 0.5]
     assert min(limit_coefficients("aabc", coefficients, small_units, [1, 1, 1, 0])) > 0.05
+
+
+def test_a_reused_author_key_gives_each_contribution_its_own_key_stream():
+    author, plaintext = KeyPair(b"z" * 32), create_plaintext(create_values("dense"), BUFFERS, UNIT)
+    key_streams = set()
+    for seed in range(20):
+        masked = mask_contribution(
+            plaintext, [KEY_PAIRS["a"].public_key], random.Random(seed).randbytes, author
+        )
+        share = MaskedBlob(masked.blob, SHAPE).decrypt_share(KEY_PAIRS["a"])
+        assert share == select_seeds(masked.seeds, 0b011)
+        ciphertext = masked.blob.partition(KEY_PAIRS["a"].public_key)[2][:32]
+        key_streams.add(int.from_bytes(ciphertext) ^ int.from_bytes(share[0] + share[1]))
+    assert len(key_streams) == 20
+
+
+def test_a_blob_of_format_version_1_has_the_same_shares_and_sketch():
+    blob = MaskedBlob((Path(__file__).parents[1] / "formats/released.masked").read_bytes(), Shape(100, 1))
+    first, second = (blob.decrypt_share(KeyPair(bytes([index]) * 32)) for index in (1, 2))
+    opened = decode_sum(blob.remove_masks(first | second), 1, 1.0)
+    assert np.abs(opened.values * opened.unit - np.arange(-50, 50)).max() <= 0.5
+    assert opened.buffers.tolist() == [1.5]
+    assert compute_sketch(blob, first).hex().startswith("74835d97fd34bf6fa0ae7f72cead597e")
+    assert compute_sketch(blob, first).hex().endswith("1030c641b5270d42fb90e6979cd26b77")

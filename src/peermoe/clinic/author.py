@@ -217,7 +217,7 @@ class Author:
                 vector = MaskedBlob(blob.offer.transfer.data, shape).remove_masks(blob.seeds)
                 plaintext, generation = Plaintext(vector, previous.masking.unit), previous.masking.generation
             masked = mask_contribution(
-                plaintext, list(holder_keys.values()), context.environment.get_random_bytes
+                plaintext, list(holder_keys.values()), context.environment.get_random_bytes, context.key_pair
             )
             masking = Masking(tuple(holder_keys), plaintext.unit, generation)
             return masked, masking, create_transfer(masked.blob, submission.priority)

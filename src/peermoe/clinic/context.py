@@ -31,7 +31,7 @@ class ClinicContext:
     exchange: BlobExchange
     link: CoordinatorLink
     environment: Environment
-    # New in each process. Other clinics encrypt their masks' seeds to it.
+    # New in each process. It encrypts own contributions' seeds, and receives those of shared updates.
     key_pair: KeyPair
 
 

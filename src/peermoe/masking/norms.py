@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from peermoe.errors import RefusalError
 from peermoe.masking.contribution import FRACTION_BITS, MAX_NORM, MaskedBlob
-from peermoe.masking.primitives import compute_hash, expand_seed
+from peermoe.masking.primitives import expand_seed
 from peermoe.masking.ring import RingVector
 from peermoe.masking.shares import Seeds, get_share_seeds, list_seed_indices
 from peermoe.model.aggregation import SHARE_COUNT, Residues
@@ -24,7 +24,8 @@ _PROJECTION_COUNT: Final = 32
 # A sketch keeps the top 16 bits of each projection.
 _DROPPED_BITS: Final = 16
 SKETCH_BYTES: Final = 2 * 2 * _PROJECTION_COUNT
-_CONTEXT: Final = b"peermoe norm sketch 1"
+# Values are projected in blocks of this length, which stay in the cache.
+_BLOCK_LENGTH: Final = 1 << 15
 # Of a product of two factors that are uniform in {-1, 0, 1}.
 _ENTRY_DEVIATION: Final = 2 / 3
 # In steps, the most that the dropped bits add to an estimate.
@@ -47,7 +48,7 @@ def compute_sketch(blob: MaskedBlob, share: Seeds) -> bytes:
     remainder = blob.read_vector().values
     remainder -= first
     remainder -= second
-    projections = _project_vectors([remainder, second], compute_hash(_CONTEXT, blob.data))
+    projections = _project_vectors([remainder, second], blob.compute_projection_seed())
     return ((projections + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS).astype("<u2").tobytes()
 
 
@@ -90,11 +91,16 @@ def _project_vectors(vectors: list[Residues], seed: bytes) -> NDArray[np.int64]:
     length = len(vectors[0])
     side = math.isqrt(length) + 1
     stream = np.frombuffer(expand_seed(seed, 4 * _PROJECTION_COUNT * side), "<u2")
-    left, right = (stream % 3).astype(np.int64).reshape(2, _PROJECTION_COUNT, side) - 1
-    matrix, projections = np.zeros(side * side), []
-    for vector in vectors:
-        matrix[:length] = vector.view(np.int32)
-        # Its partial sums are integers below 2^53, so the product is exact.
-        product = left.astype(np.float64) @ matrix.reshape(side, side)
-        projections.append((product.astype(np.int64) * right).sum(axis=1))
-    return np.concatenate(projections)
+    # NumPy vectorises the division by a constant, but not the remainder.
+    factors = (stream - stream // 3 * 3).view(np.int16).reshape(2, _PROJECTION_COUNT, side) - 1
+    left, block_rows = factors[0].astype(np.float64), max(_BLOCK_LENGTH // side, 1)
+    products = np.zeros((len(vectors), _PROJECTION_COUNT, side))
+    block = np.empty(min(block_rows, side) * side)
+    for vector, product in zip(vectors, products, strict=True):
+        for row in range(0, -(-length // side), block_rows):
+            values = vector[row * side : (row + block_rows) * side].view(np.int32)
+            row_count = -(-len(values) // side)
+            block[: len(values)], block[len(values) : row_count * side] = values, 0
+            # Its partial sums are integers below 2^53, so the product is exact.
+            product += left[:, row : row + row_count] @ block[: row_count * side].reshape(row_count, side)
+    return np.asarray(np.einsum("vps,ps->vp", products.astype(np.int64), factors[1].astype(np.int64)).ravel())

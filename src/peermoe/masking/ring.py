@@ -33,7 +33,7 @@ class RingVector:
 
     @classmethod
     def decode_vector(cls, data: bytes | memoryview, shape: Shape) -> Self:
-        """The result is read-only. Raises ValueError unless `data` has the size of `shape`."""
+        """The result is a view of `data`. Raises ValueError unless `data` has the size of `shape`."""
         if len(data) != shape.size:
             raise ValueError(f"expected a vector of {shape.size} bytes, found {len(data)}")
         values = np.frombuffer(data, "<u4", shape.value_count)
@@ -45,7 +45,7 @@ class RingVector:
 
     def add_vector(self, other: "RingVector", multiplier: int = 1, *, has_buffers: bool = True) -> None:
         self.values += other.values if multiplier == 1 else other.values * np.uint32(multiplier % 2**32)
-        if has_buffers:
+        if has_buffers and self.buffers:
             pairs = zip(self.buffers, other.buffers, strict=True)
             self.buffers = [own + multiplier * value for own, value in pairs]
 
