@@ -56,7 +56,7 @@ async def test_held_contribution_needs_its_access_key(start_tracer_cluster):  # 
     cluster.save_tracer(tracer)
     record = cluster.get_saved_record(tracer)
     digest = record["digest"]
-    content = next(Path(cluster.nodes[author].state_directory).rglob(digest)).read_bytes()
+    content = get_encoding(cluster.encoding).encode_vector(tracer.delta)
     configs = {
         name: load_config(Path(cluster.nodes[name].config_file), ClinicConfig)
         for name in cluster.clinic_names

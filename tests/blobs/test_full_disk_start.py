@@ -52,7 +52,7 @@ def test_database_opens_on_a_full_disk_and_is_writable_once_space_is_freed(tmp_p
 
 
 async def test_store_opens_on_a_full_disk_with_a_pin_whose_file_is_deleted(tmp_path):
-    deleted, kept, added = (create_entry(100_000, index) for index in range(3))
+    deleted, kept, added = (create_entry(200_000, index) for index in range(3))
     async with open_store(tmp_path) as store:
         await store.put_blobs([deleted, kept])
     (tmp_path / "blobs" / deleted.pin.digest).unlink()

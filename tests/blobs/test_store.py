@@ -17,8 +17,8 @@ from peermoe.errors import InputError, RefusalError
 from peermoe.runtime.tasks import TaskOwner
 from peermoe.storage.database import open_database
 
-# One blob that is stored in the database, and one that is stored as a file.
-for_both_sizes = pytest.mark.parametrize("size", [1000, 100_000])
+# A blob that is stored in the database, one in a pack, and one as a file.
+for_each_size = pytest.mark.parametrize("size", [1000, 100_000, 200_000])
 
 
 def create_entry(size, seed=0, clinic="a"):
@@ -37,14 +37,15 @@ async def open_store(directory, limit_bytes=None):
 
 def corrupt_blob(directory, entry):
     altered = bytes([entry.data[0] ^ 1]) + entry.data[1:]
-    if (path := directory / "blobs" / entry.pin.digest).exists():
-        path.write_bytes(altered)
-        return
+    for path in (directory / "blobs").iterdir():
+        if entry.data in (content := path.read_bytes()):
+            path.write_bytes(content.replace(entry.data, altered))
+            return
     with contextlib.closing(sqlite3.connect(directory / "blobs.sqlite")) as database, database:
         database.execute("UPDATE blobs SET content = ? WHERE digest = ?", (altered, entry.pin.digest))
 
 
-@for_both_sizes
+@for_each_size
 async def test_blob_is_listed_only_once_written_and_survives_reopening(tmp_path, size):
     entry = create_entry(size)
     async with open_store(tmp_path) as store:
@@ -57,7 +58,7 @@ async def test_blob_is_listed_only_once_written_and_survives_reopening(tmp_path,
         assert await store.read_blob(entry.pin.digest) == entry.data
 
 
-@for_both_sizes
+@for_each_size
 async def test_blob_stays_until_its_last_pin_is_released(tmp_path, size):
     first, second = create_entry(size), create_entry(size, clinic="b")
     async with open_store(tmp_path) as store:
@@ -70,7 +71,7 @@ async def test_blob_stays_until_its_last_pin_is_released(tmp_path, size):
         assert (store.pins, store.sizes, list((tmp_path / "blobs").iterdir())) == ({}, {}, [])
 
 
-@for_both_sizes
+@for_each_size
 async def test_release_and_new_pin_of_one_blob_in_one_commit_keep_it(tmp_path, size):
     first, second = create_entry(size), create_entry(size, clinic="b")
     async with open_store(tmp_path) as store:
@@ -82,7 +83,7 @@ async def test_release_and_new_pin_of_one_blob_in_one_commit_keep_it(tmp_path, s
         assert await store.read_blob(second.pin.digest) == second.data
 
 
-@for_both_sizes
+@for_each_size
 async def test_corrupt_blob_is_reported_and_can_be_stored_again(tmp_path, size):
     entry, lost = create_entry(size), []
     async with open_store(tmp_path) as store:
@@ -95,7 +96,7 @@ async def test_corrupt_blob_is_reported_and_can_be_stored_again(tmp_path, size):
         assert await store.read_blob(entry.pin.digest) == entry.data
 
 
-@for_both_sizes
+@for_each_size
 async def test_reopening_drops_a_corrupt_blob_and_an_uncommitted_file(tmp_path, size):
     corrupt, intact = create_entry(size), create_entry(size, 1)
     async with open_store(tmp_path) as store:
@@ -107,7 +108,7 @@ async def test_reopening_drops_a_corrupt_blob_and_an_uncommitted_file(tmp_path, 
     assert not orphan.exists()
 
 
-@for_both_sizes
+@for_each_size
 async def test_limit_refuses_new_blobs_and_keeps_the_stored_ones(tmp_path, size):
     first, second = create_entry(size), create_entry(size, 1)
     async with open_store(tmp_path, 1.5 * size) as store:
@@ -160,7 +161,7 @@ async def test_higher_limit_admits_at_least_as_many_contributions(tmp_path):
 
 
 async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
-    entry, lost = create_entry(100_000), []
+    entry, lost = create_entry(200_000), []
     async with open_store(tmp_path) as store:
         store.on_lost = lost.extend
         await store.put_blobs([entry])
@@ -177,7 +178,7 @@ async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
 
 async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
     async with open_store(tmp_path) as store:
-        await store.put_blobs([entry := create_entry(100_000)])
+        await store.put_blobs([entry := create_entry(200_000)])
     error = OSError(errno.EACCES, "Permission denied")
     with mock.patch.object(Path, "open", side_effect=error), pytest.raises(InputError, match="denied"):
         async with open_store(tmp_path):
@@ -187,7 +188,7 @@ async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
 
 
 async def test_read_only_file_system_refuses_a_write_and_keeps_serving(tmp_path):
-    stored, refused = create_entry(100_000), create_entry(100_000, 1)
+    stored, refused = create_entry(200_000), create_entry(200_000, 1)
     error = OSError(errno.EROFS, "Read-only file system")
     async with open_store(tmp_path) as store, asyncio.timeout(60):
         await store.put_blobs([stored])
@@ -241,7 +242,7 @@ def test_pin_with_an_oversized_clinic_name_is_not_decoded():
 
 
 async def test_released_file_outlives_its_committed_pin(tmp_path):
-    entry, unlink, pin_counts = create_entry(100_000), Path.unlink, []
+    entry, unlink, pin_counts = create_entry(200_000), Path.unlink, []
 
     def count_pins_and_unlink(path):
         with contextlib.closing(sqlite3.connect(tmp_path / "blobs.sqlite")) as database:
@@ -323,7 +324,7 @@ async def test_no_flipped_bit_in_the_database_changes_a_pin_or_stops_the_start(t
 
 async def test_database_that_is_damaged_while_running_is_rebuilt_with_its_pins(tmp_path):
     # Together they exceed SQLite's page cache.
-    entries = [create_entry(100_000), *(create_entry(40_000, seed) for seed in range(20))]
+    entries = [create_entry(200_000), *(create_entry(40_000, seed) for seed in range(20))]
     async with open_store(tmp_path) as store:
         await store.put_blobs(entries)
         for name in ("blobs.sqlite", "blobs.sqlite-wal"):
@@ -345,11 +346,11 @@ async def test_cache_frees_only_the_space_that_a_blob_can_use(
     async with open_store(tmp_path, limit_bytes) as store:
         store.free_cache_space = lambda: bool(cache_file_sizes.pop())
         with pytest.raises(RefusalError) if limit_bytes else contextlib.nullcontext():
-            await store.put_blobs([create_entry(100_000)])
+            await store.put_blobs([create_entry(200_000)])
     assert len(cache_file_sizes) == expected_file_count
 
 
-@for_both_sizes
+@for_each_size
 async def test_failed_allocation_drops_no_blob(tmp_path, size):
     allocation_failure = mock.patch("peermoe.blobs.store.compute_digest", side_effect=MemoryError)
     async with open_store(tmp_path) as store:
@@ -364,7 +365,7 @@ async def test_failed_allocation_drops_no_blob(tmp_path, size):
 
 
 async def test_new_pin_of_a_listed_blob_replaces_its_damaged_file(tmp_path):
-    first, second = (create_entry(100_000, clinic=clinic) for clinic in "ab")
+    first, second = (create_entry(200_000, clinic=clinic) for clinic in "ab")
     async with open_store(tmp_path) as store:
         await store.put_blobs([first])
         corrupt_blob(tmp_path, first)
@@ -372,7 +373,7 @@ async def test_new_pin_of_a_listed_blob_replaces_its_damaged_file(tmp_path):
         assert await store.read_blob(second.pin.digest) == second.data
 
 
-@for_both_sizes
+@for_each_size
 async def test_database_that_is_restored_while_running_loses_no_pin_at_the_next_start(tmp_path, size):
     first, second = (create_entry(size, seed) for seed in range(2))
     async with open_store(tmp_path) as store:
@@ -390,7 +391,7 @@ async def test_database_that_is_restored_while_running_loses_no_pin_at_the_next_
         assert await store.read_blob(second.pin.digest) == second.data
 
 
-@for_both_sizes
+@for_each_size
 @pytest.mark.parametrize("leaves_mount_point", [False, True])
 async def test_blobs_survive_a_directory_that_is_absent_for_a_while(tmp_path, size, leaves_mount_point):
     directory, entry, events = tmp_path / "state", create_entry(size), []

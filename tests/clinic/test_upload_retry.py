@@ -33,3 +33,13 @@ def test_redirected_upload_gets_its_full_time_before_the_retry():
     delay_s = core.due_at
     assert core.step(create_assignment("bcde"), 0.25) == [author.Upload(submission)]
     assert core.due_at == 0.25 + delay_s
+
+
+def test_an_upload_that_a_busy_holder_has_queued_is_not_repeated():
+    core, submission = start_upload("abcd")
+    due_at = core.due_at
+    core.step(author.UploadQueued(submission), 0.1)
+    assert core.step(author.Tick(due_at), due_at) == []
+    core.step(author.Uploaded(submission, 0), 5.0)
+    core.step(author.UploadQueued(submission), 5.0)
+    assert core.due_at < 10

@@ -21,7 +21,7 @@ from peermoe.model.layout import ModelLayout
 from peermoe.protocol.reports import ClinicResult
 from tests.deterministic.failover import find_active
 from tests.deterministic.nodes import COORDINATOR_NAMES, Clinic, Coordinator
-from tests.deterministic.observer import read_blob_file
+from tests.deterministic.observer import open_blob_files
 from tests.deterministic.runtime import World
 from tests.deterministic.substitutes import RandomMatcher
 
@@ -95,10 +95,10 @@ class HourlyNetwork:
         observer.check_batch = observer.check_versions = lambda *_: None
         blob_files = {}
 
-        def record_blob(digest, size, content):
+        def record_blob(blob_directory, digest, size, content):
             """A disk's image has only the names of its blob files, such as large shared parts."""
             if content is None and digest not in blob_files:
-                blob_files[digest] = read_blob_file(directory, digest, size)
+                blob_files[digest] = open_blob_files(blob_directory).read_blob(digest, size)
 
         observer.record_blob, observer.get_blob = record_blob, blob_files.__getitem__
         for node in self.list_nodes():

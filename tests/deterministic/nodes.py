@@ -10,7 +10,7 @@ from peermoe.ledger.witness import Promise, Witness
 from peermoe.model.layout import ModelLayout
 from peermoe.runtime.tasks import TaskOwner
 from tests.deterministic.durability import StatefulAggregator
-from tests.deterministic.observer import ObservedClinicNode
+from tests.deterministic.observer import ObservedClinicNode, open_blob_files
 from tests.deterministic.runtime import Process
 from tests.deterministic.substitutes import Disk, SimulatedEnvironment
 
@@ -139,8 +139,10 @@ class Clinic(Node):
         return self.service.context.store.pins
 
     def copy_disk(self):
-        """A restored blob is one file, without separate parts."""
-        names = [path.name for path in self._blob_directory.iterdir() if not path.suffix]
+        """A restored blob is one file, without separate parts or packs."""
+        names = sorted(
+            name for name in open_blob_files(self._blob_directory).list_digests() if "." not in name
+        )
         releases = {path.name: path.read_bytes() for path in self._release_directory.glob("*")}
         return super().copy_disk() | {"blob_files": names, "release_files": releases}
 

@@ -16,8 +16,9 @@ from tests.deterministic import durability
 _FORBIDDEN_CODES = ("step_rejected", "invalid_shared_sum", "accept-loss")
 
 
-def read_blob_file(directory, digest, size):
-    return BlobFiles(next(directory.glob(f"*/blobs/{digest}")).parent).read_blob(digest, size)
+def open_blob_files(directory):
+    (files := BlobFiles(directory)).packs.load_packs()
+    return files
 
 
 class Observer:
@@ -35,12 +36,11 @@ class Observer:
         # (clinic, expert) -> the channel of its process, and the version that `check_versions` last saw there
         self._read_versions = {}
 
-    def record_blob(self, digest, size, content):
+    def record_blob(self, directory, digest, size, content):
         """`content` is None if the blob is a file."""
         if digest not in self._schedule.blobs:
-            directory = self._schedule.directory
             self._schedule.blobs[digest] = (
-                read_blob_file(directory, digest, size) if content is None else content
+                open_blob_files(directory).read_blob(digest, size) if content is None else content
             )
 
     def get_blob(self, digest):

@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+from functools import partial
 
 from peermoe.config import split_address
 from peermoe.environment import Environment
@@ -145,7 +146,9 @@ class SimulatedEnvironment(Environment):
         prepare_database(database, path, schema, is_durable, check)
         if path.name == "blobs.sqlite":
             # The oracle needs a blob's content after every holder has released it.
-            database.create_function("record_blob", 3, self._observer.record_blob)
+            database.create_function(
+                "record_blob", 3, partial(self._observer.record_blob, path.with_name("blobs"))
+            )
             database.execute(
                 "CREATE TEMP TRIGGER record AFTER INSERT ON blobs "
                 "BEGIN SELECT record_blob(new.digest, new.size, new.content); END"

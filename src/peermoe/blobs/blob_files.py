@@ -1,7 +1,7 @@
 """The files of a store's large blobs. A part that several blobs have in common is stored once.
 
 DIGEST is the blob itself, or, if it is shorter, a MessagePack array of bytes and the names of parts.
-DIGEST.part is a part with that digest.
+DIGEST.part is a part with that digest. A blob in a pack has neither.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ import msgspec
 from blake3 import blake3
 
 from peermoe.blobs.codec import Buffer
+from peermoe.blobs.pack_files import PackFiles
 from peermoe.storage.files import sync_directory
 
 _PART_NAME: Final = re.compile(r"[0-9a-f]{64}\.part")
@@ -29,9 +30,12 @@ class BlobFiles:
         self._directory = directory
         # digest -> the names of its parts
         self._parts: dict[str, list[str]] = {}
+        self.packs = PackFiles(directory)
 
     def read_blob(self, digest: str, size: int) -> bytes:
         """The caller verifies the result."""
+        if (content := self.packs.read_blob(digest, size)) is not None:
+            return content
         if len(content := (self._directory / digest).read_bytes()) == size:
             return content
         return b"".join(
@@ -40,9 +44,13 @@ class BlobFiles:
         )
 
     def adopt_blobs(self, sizes: Mapping[str, int]) -> None:
-        """Keep the parts of the verified blobs that an earlier process wrote."""
+        """Keep the parts and packs of the verified blobs that an earlier process wrote."""
+        self.packs.remove_blobs(self.packs.locations.keys() - sizes.keys())
         for digest, size in sizes.items():
-            if (path := self._directory / digest).stat().st_size != size:
+            if (
+                digest not in self.packs.locations
+                and (path := self._directory / digest).stat().st_size != size
+            ):
                 self._parts[digest] = [
                     item for item in _decode_items(path.read_bytes()) if isinstance(item, str)
                 ]
@@ -50,7 +58,8 @@ class BlobFiles:
     def list_digests(self) -> set[str]:
         """Return the blobs that have all their files."""
         names = set(os.listdir(self._directory))
-        return {name for name in names if names.issuperset(self._parts.get(name, ()))}
+        digests = {name for name in names if names.issuperset(self._parts.get(name, ()))}
+        return digests.union(*(packed for name, packed in self.packs.digests.items() if name in names))
 
     def write_blobs(self, blobs: Mapping[str, tuple[Buffer, Sequence[slice]]]) -> None:
         """Each blob comes with the ascending ranges that others may share. Returns once all are fsynced."""
@@ -68,10 +77,13 @@ class BlobFiles:
         if files:
             self._write_files(files)
             sync_directory(self._directory)
+            self.packs.remove_blobs(blobs)
 
     def delete_files(self, names: Iterable[str]) -> None:
-        """Parts stay while a blob has them. The next start deletes a file that cannot be deleted now."""
-        unused = set(names)
+        """Parts and packs stay while a blob has them. The next start deletes what cannot be deleted now."""
+        names = set(names)
+        unused = {name for name in names if not (name in self.packs.locations or name in self.packs.digests)}
+        self.packs.remove_blobs(names)
         unused.update(*[self._parts.pop(name, ()) for name in unused])
         for name in unused.difference(*self._parts.values()) if unused else ():
             with contextlib.suppress(OSError):

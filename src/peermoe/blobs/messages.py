@@ -1,7 +1,7 @@
 """Requests between peers, and the transfer priorities that they carry."""
 
 import enum
-from typing import Annotated
+from typing import Annotated, Final
 
 import msgspec
 
@@ -73,6 +73,10 @@ class Store(_Request, frozen=True):
 
 class Stored(msgspec.Struct, frozen=True, array_like=True):
     holders: list[str]
+
+
+# A holder's notification to an author, whose upload it has queued. A second upload would only add load.
+BUSY_NOTIFICATION: Final = "busy"
 
 
 class Reduce(_Request, frozen=True):

@@ -12,7 +12,7 @@ from typing import TypeVar
 import numpy as np
 
 from peermoe.blobs.codec import MAX_MAGNITUDE, Buffer
-from peermoe.blobs.download import Transfer, create_transfer
+from peermoe.blobs.download import Transfer, create_transfer, list_sources
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.mask_sums import MaskSums, select_buffer_terms
@@ -126,13 +126,13 @@ class Reducer:
             raise RefusalError("bad_partial_sum", str(error)) from error
 
     async def fetch_term(self, term: Term) -> memoryview:
+        return await _wait_for_term(term, self._start_term_transfer(term))
+
+    def _start_term_transfer(self, term: Term) -> Transfer:
         try:
-            return await self._exchange.fetch_blob(
-                term.digest,
-                term.size,
-                Sources(holders=term.holders),
-                Priority.MERGE,
-                access_key=term.access_key,
+            sources = list_sources(Sources(holders=term.holders), self._name)
+            return self._exchange.start_transfer(
+                term.digest, term.size, sources, Priority.MERGE, access_key=term.access_key
             )
         except RefusalError as error:
             raise RefusalError(UNAVAILABLE_CODE, term.contribution_id) from error
@@ -189,16 +189,13 @@ class Reducer:
 
     async def _add_terms(self, terms: Sequence[Term], add_term: Callable[[Term, Buffer], None]) -> None:
         length = _CHUNK_BYTES // max((term.size + 1 for term in terms), default=1) + 1
-        reads: list[asyncio.Future[memoryview]] = []
-        try:
-            for start in range(0, len(terms), length):
-                unread = terms[start + len(reads) : start + 2 * length]
-                reads += (asyncio.ensure_future(self.fetch_term(term)) for term in unread)
-                blobs = [await read for read in reads[:length]]
-                del reads[:length]
-                await self.run_pass(len(blobs), list, map(add_term, terms[start : start + length], blobs))
-        finally:
-            discard_futures(reads)
+        transfers: list[Transfer] = []
+        for start in range(0, len(terms), length):
+            transfers += map(self._start_term_transfer, terms[start + len(transfers) : start + 2 * length])
+            chunk = terms[start : start + length]
+            blobs = [await _wait_for_term(*pair) for pair in zip(chunk, transfers, strict=False)]
+            del transfers[:length]
+            await self.run_pass(len(blobs), list, map(add_term, chunk, blobs))
 
     async def _obtain_child(
         self,
@@ -252,6 +249,13 @@ class Reducer:
             return await self.worker.run_sized(len(blob) // 4, create_transfer, blob, Priority.MERGE)
         except RefusalError as error:
             return error
+
+
+async def _wait_for_term(term: Term, transfer: Transfer) -> memoryview:
+    try:
+        return await transfer.wait_for_data()
+    except RefusalError as error:
+        raise RefusalError(UNAVAILABLE_CODE, term.contribution_id) from error
 
 
 def _check_result(result: Transfer | RefusalError) -> Transfer:

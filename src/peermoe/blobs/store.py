@@ -5,6 +5,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import math
 import os
 import shutil
 import sqlite3
@@ -17,6 +18,7 @@ import msgspec
 from blake3 import blake3
 
 from peermoe.blobs.blob_files import BlobFiles
+from peermoe.blobs.pack_files import DAMAGE_ERRNOS
 from peermoe.durations import DEFERRAL_S, OPERATION_TIMEOUT_S
 from peermoe.environment import HOST_ENVIRONMENT, Environment
 from peermoe.errors import InputError, RefusalError
@@ -43,13 +45,15 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 )
 # Smaller blobs live in the database, so that a group of them costs one fsync.
 _MAX_INLINE_BYTES = 48 << 10
+# Smaller contributions share packs, unless a limit requires that each release frees its space.
+_MAX_PACKED_BYTES = 128 << 10
 # SQLite reuses its log once that has this many pages.
 _LOG_PAGE_COUNT = 256
 # Left free so that releases and the witness's log can still be written.
 _RESERVED_BYTES = 16 << 20
 _MIN_WRITE_BYTES_PER_S = 2 << 20
-# Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
-_DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+# The resolution of timers.
+_MIN_COMMIT_DELAY_S = 0.001
 # These concern the process, not the file.
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _MIN_SCRUB_PERIOD_S = 30.0
@@ -82,6 +86,11 @@ class _Put(NamedTuple):
     entries: Sequence[Entry]
     reserved_bytes: int
     result: asyncio.Future[RefusalError | None]
+
+    def set_result(self, error: RefusalError | None) -> None:
+        """The caller may have been cancelled, or refused during a stall."""
+        if not self.result.done():
+            self.result.set_result(error)
 
 
 class DiskLimitError(RefusalError):
@@ -149,8 +158,9 @@ class BlobStore:
         self._puts: list[_Put] = []
         self._releases: set[Pin] = set()
         self._queued = Signal()
-        # Done while a commit is overdue.
-        self._stalled: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._commit_due_at = math.inf
+        # Whether a commit is overdue.
+        self._is_stalled = False
         try:
             self._directory.mkdir(exist_ok=True)
             # Of the directory at the start, and at the last check.
@@ -165,21 +175,23 @@ class BlobStore:
         tasks.start_service(self._commit_writes())
         tasks.start_service(self._scrub_blobs())
 
-    async def put_blobs(self, entries: Sequence[Entry], reserved_bytes: int = 0) -> None:
+    async def put_blobs(
+        self, entries: Sequence[Entry], reserved_bytes: int = 0, delay_s: float = 0.0
+    ) -> None:
         """Return once `entries` are fsynced. Raises RefusalError if the disk is full or failing.
 
-        They leave `reserved_bytes` of the limit free, for the later writes that will release them.
+        They leave `reserved_bytes` of the limit free, for the later writes that will release them. The
+        commit may wait `delay_s` for other writes.
         """
-        if not self._stalled.done():
-            result = asyncio.get_running_loop().create_future()
-            self._puts.append(_Put(entries, reserved_bytes, result))
+        if self._is_stalled:
+            raise self._create_stall_error()
+        loop = asyncio.get_running_loop()
+        self._puts.append(put := _Put(entries, reserved_bytes, loop.create_future()))
+        if (due_at := loop.time() + delay_s) < self._commit_due_at:
+            self._commit_due_at = due_at
             self._queued.notify_waiters()
-            await asyncio.wait([result, self._stalled], return_when=asyncio.FIRST_COMPLETED)
-            if result.done():
-                if error := result.result():
-                    raise error
-                return
-        raise RefusalError("disk_full", f"a write to {self._directory.parent} does not complete")
+        if error := await put.result:
+            raise error
 
     def count_free_bytes(self) -> int | None:
         """Return the unused part of the limit, if there is one."""
@@ -285,7 +297,7 @@ class BlobStore:
         except OSError as error:
             # The files of a volume that is unmounted for a moment must not be deleted once it returns.
             is_absent = error.errno == errno.ENOENT and self._identify_directory() != self._directory_id
-            if is_absent or error.errno not in _DAMAGE_ERRNOS:
+            if is_absent or error.errno not in DAMAGE_ERRNOS:
                 raise
             return None
         except DATABASE_ERRORS as error:
@@ -300,6 +312,7 @@ class BlobStore:
         return False
 
     def _load_verified_blobs(self) -> None:
+        self._blob_files.packs.load_packs()
         stored = dict(self._database.execute("SELECT digest, CAST(ifnull(size, 0) AS INTEGER) FROM blobs"))
         sizes = {
             digest: len(data)
@@ -341,10 +354,13 @@ class BlobStore:
         return database
 
     async def _commit_writes(self) -> None:
+        get_time = asyncio.get_running_loop().time
         while await self._queued.wait_until(lambda: self._puts or self._releases):
             # A release waits up to DEFERRAL_S for a put, so that both share one commit.
             await self._queued.wait_until(lambda: self._puts, DEFERRAL_S)
-            puts, self._puts = self._puts, []
+            while self._puts and (delay_s := self._commit_due_at - get_time()) > _MIN_COMMIT_DELAY_S:
+                await self._queued.wait_for_change(delay_s)
+            puts, self._puts, self._commit_due_at = self._puts, [], math.inf
             releases, self._releases = self._releases, set()
             freed = self.sizes.keys() - {pin.digest for pin in self.pins} if releases else set()
             for digest in freed:
@@ -359,14 +375,13 @@ class BlobStore:
             # After `timeout_s` the waiting puts are refused, so that their senders use another holder. The
             # commit may still complete.
             timeout_s = OPERATION_TIMEOUT_S + sum(map(len, new_blobs.values())) / _MIN_WRITE_BYTES_PER_S
-            timer = Timer(timeout_s, lambda: self._stalled.set_result(None))
+            timer = Timer(timeout_s, partial(self._refuse_stalled_puts, puts))
             error = await self._writer.run_function(
                 self._write_checked_batch,
                 partial(self._write_batch, releases, freed, entries, new_blobs),
             )
             timer.cancel()
-            if self._stalled.done():
-                self._stalled = asyncio.get_running_loop().create_future()
+            self._is_stalled = False
             if error is None:
                 self.sizes.update({digest: len(data) for digest, data in new_blobs.items()})
                 self.pins.update({entry.pin: entry.metadata for entry in entries})
@@ -374,7 +389,15 @@ class BlobStore:
                 # A release during the write would delete the row of a pin that is listed again.
                 self._releases.difference_update(entry.pin for entry in entries)
             for put in puts:
-                put.result.set_result(error)
+                put.set_result(error)
+
+    def _refuse_stalled_puts(self, running: list[_Put]) -> None:
+        self._is_stalled = True
+        for put in (*running, *self._puts):
+            put.set_result(self._create_stall_error())
+
+    def _create_stall_error(self) -> RefusalError:
+        return RefusalError("disk_full", f"a write to {self._directory.parent} does not complete")
 
     def _admit_puts(self, puts: list[_Put]) -> list[_Put]:
         """Return those that fit in the limit, and refuse the others."""
@@ -385,7 +408,7 @@ class BlobStore:
             sizes = {pin.digest: len(data) for pin, data, *_ in put.entries if pin.digest not in digests}
             new_bytes, available = sum(sizes.values()), free_bytes - put.reserved_bytes
             if new_bytes > max(available, 0):
-                put.result.set_result(DiskLimitError("disk_full", _describe_shortage(new_bytes, available)))
+                put.set_result(DiskLimitError("disk_full", _describe_shortage(new_bytes, available)))
             else:
                 admitted.append(put)
                 digests.update(sizes)
@@ -468,12 +491,19 @@ class BlobStore:
         return None
 
     def _write_blobs(self, blobs: dict[str, bytes | memoryview], entries: Sequence[Entry]) -> None:
-        ranges = {entry.pin.digest: entry.shared_ranges for entry in entries}
-        files = {
-            digest: (data, ranges[digest]) for digest, data in blobs.items() if len(data) > _MAX_INLINE_BYTES
-        }
+        files, packed = {}, {}
+        for pin, data, _, ranges in entries:
+            if pin.digest in blobs and len(data) > _MAX_INLINE_BYTES:
+                if pin.clinic and len(data) <= _MAX_PACKED_BYTES and self._limit_bytes is None:
+                    packed[pin.digest] = data
+                else:
+                    files[pin.digest] = data, ranges
         self._blob_files.write_blobs(files)
-        rows = [(digest, len(data), None if digest in files else data) for digest, data in blobs.items()]
+        self._blob_files.packs.append_blobs(packed)
+        rows = [
+            (digest, len(data), None if len(data) > _MAX_INLINE_BYTES else data)
+            for digest, data in blobs.items()
+        ]
         self._database.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)", rows)
 
     def _write_pins(self, pins: Iterable[tuple[Pin, bytes]]) -> None:

@@ -1,7 +1,9 @@
 """Places blobs on holders: one upload, which the first holder streams on to the others."""
 
+import asyncio
 import contextlib
 import logging
+import weakref
 from collections.abc import Mapping, Sequence
 
 from peermoe.blobs.access import compute_access_key
@@ -20,6 +22,10 @@ logger = logging.getLogger(__name__)
 
 # Sending this much again takes about as long on a 10 Mbps uplink as the round trip of a pull.
 _MAX_REPEATED_PUSH_BYTES = 64 << 10
+# A peer refuses requests once it has 1,024 requests and flows of one connection.
+_MAX_REQUEST_COUNT = 256
+
+_request_slots: weakref.WeakKeyDictionary[Connection, asyncio.Semaphore] = weakref.WeakKeyDictionary()
 
 
 async def place_blobs(
@@ -57,15 +63,16 @@ async def place_blobs(
         is_replaceable = has_substitute and (holder_count == 1 or is_small) and not has_failed_over
         try:
             connection = await exchange.endpoint.connect_peer(peer)
-            stored = await request_store(
-                exchange,
-                connection,
-                offers,
-                remaining,
-                forward_count,
-                share_indices,
-                is_replaceable=is_replaceable,
-            )
+            async with _get_request_slots(connection):
+                stored = await request_store(
+                    exchange,
+                    connection,
+                    offers,
+                    remaining,
+                    forward_count,
+                    share_indices,
+                    is_replaceable=is_replaceable,
+                )
         except (ConnectionError, RefusalError) as error:
             logger.info("%s did not store a blob: %s", peer.name, error)
             has_failed_over = True
@@ -105,3 +112,9 @@ async def request_store(
         for offer, push_id in pushes:
             connection.push_data(push_id, offer.start_flow(connection, 0))
         return connection.decode_response(await response, Stored).holders
+
+
+def _get_request_slots(connection: Connection) -> asyncio.Semaphore:
+    if (slots := _request_slots.get(connection)) is None:
+        slots = _request_slots[connection] = asyncio.Semaphore(_MAX_REQUEST_COUNT)
+    return slots

@@ -38,6 +38,7 @@ from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.protocol.control import Declaration, Receipt
 from peermoe.runtime.crash_points import reach_crash_point
 from peermoe.runtime.tasks import Signal
+from peermoe.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
@@ -188,6 +189,11 @@ class Author:
             self._tick_at = due_at
             self._loop.call_at(due_at, self._handle_tick, due_at)
         self._changed.notify_waiters()
+
+    def handle_busy_holder(self, connection: Connection) -> None:
+        for submission, blob in self._blobs.items():
+            if blob.offer.requested_holder is connection and submission.due_at < math.inf:
+                self.handle_event(core.UploadQueued(submission))
 
     def _count_external_bytes(self) -> int:
         blobs = self._blobs.items()

@@ -9,10 +9,11 @@ from typing import Any
 import msgspec
 
 from peermoe.blobs.access import PUBLIC, compute_access_key
+from peermoe.blobs.admission import Admission, Stage, Upload
 from peermoe.blobs.download import Transfer
 from peermoe.blobs.exchange import Offer
 from peermoe.blobs.mask_sums import get_masked_shape
-from peermoe.blobs.messages import OfferedBlob, Priority, Store, Stored
+from peermoe.blobs.messages import BUSY_NOTIFICATION, OfferedBlob, Priority, Store, Stored
 from peermoe.blobs.package import list_stable_ranges, read_weights_digest
 from peermoe.blobs.store import DiskLimitError, Entry, Pin
 from peermoe.blobs.upload import place_blobs, request_store
@@ -34,6 +35,8 @@ logger = logging.getLogger(__name__)
 # A version's weights and remainder are in memory until their copy is stored.
 _REPLICATION_BYTES = 128 << 20
 _MIN_REPLICATION_COUNT = 2
+# A smaller upload is forwarded whole, and checked on the event loop.
+_MAX_SMALL_BYTES = 128 << 10
 
 
 class Holder:
@@ -49,6 +52,7 @@ class Holder:
         # By `is_background`, so that a head never queues behind a backlog of released versions.
         self._replication_slots = asyncio.Semaphore(slot_count), asyncio.Semaphore(slot_count)
         self._access_keys: dict[Pin, bytes] = {}
+        self._admission = Admission()
         self._share_lock = asyncio.Lock()
         self._shares_in_transit: set[SendShare] = set()
         context.exchange.is_restricted = self._is_restricted
@@ -87,10 +91,10 @@ class Holder:
         )
         return {pin.digest for pin in pins} | {label for label in labels if isinstance(label, str)}
 
-    async def hold_blobs(self, entries: list[Entry]) -> None:
+    async def hold_blobs(self, entries: list[Entry], delay_s: float = 0.0) -> None:
         reserved_bytes = self._merge_bytes if any(entry.pin.clinic for entry in entries) else 0
         try:
-            await self._context.store.put_blobs(list(map(_label_package, entries)), reserved_bytes)
+            await self._context.store.put_blobs(list(map(_label_package, entries)), reserved_bytes, delay_s)
         except RefusalError as error:
             # After `disk_full`, the coordinator avoids the clinic. A declared limit needs no such back-off.
             code = "disk_limit" if isinstance(error, DiskLimitError) else error.code
@@ -110,11 +114,20 @@ class Holder:
     def serve_store(self, connection: Connection, request: Store) -> Coroutine[Any, Any, Stored]:
         if not request.blobs:
             raise RefusalError("bad_request", "the request has no blobs")
-        offers = {
-            blob.pin: Offer(self._receive_blob(connection, blob, request.priority), request.priority)
-            for blob in request.blobs
-        }
-        return _await_stored(self._context.tasks.start_task(self._store_and_forward(offers, request)))
+        for blob in request.blobs:
+            self._check_offer(blob)
+        upload = self._admission.add_upload(
+            sum(blob.size for blob in request.blobs), request.blobs[0].pin.clinic == connection.identity.name
+        )
+        offers = {}
+        if upload.admitted is None:
+            offers = self._receive_blobs(connection, request.blobs, request.priority)
+        else:
+            for push_id in filter(None, (blob.push_id for blob in request.blobs)):
+                connection.decline_push(push_id)
+            connection.send_notification(BUSY_NOTIFICATION)
+        task = self._context.tasks.start_task(self._store_and_forward(connection, request, upload, offers))
+        return _await_stored(task)
 
     async def replicate_blobs(self, message: Replicate) -> None:
         """A repeated request replaces the queued one, whose candidates may have failed since."""
@@ -160,7 +173,55 @@ class Holder:
             offers[pin] = Offer(Transfer(pin.digest, len(data), Priority.REPAIR, data), Priority.REPAIR)
         await place_blobs(self._context.exchange, offers, message.candidates, message.holder_count)
 
-    async def _store_and_forward(self, offers: dict[Pin, Offer], request: Store) -> Stored | RefusalError:
+    async def _store_and_forward(
+        self, connection: Connection, request: Store, upload: Upload, offers: dict[Pin, Offer]
+    ) -> Stored | RefusalError:
+        context, forwards = self._context, list[asyncio.Task[list[str]]]()
+        is_small = upload.size <= _MAX_SMALL_BYTES
+        try:
+            if upload.admitted:
+                await upload.admitted
+                pulled_blobs = [msgspec.structs.replace(blob, push_id=0) for blob in request.blobs]
+                offers = self._receive_blobs(connection, pulled_blobs, request.priority)
+            if not is_small:
+                forwards = self._start_forwards(offers, request)
+            for offer in offers.values():
+                await offer.transfer.wait_for_data()
+            if upload.is_from_author and self._admission.is_busy:
+                connection.send_notification(BUSY_NOTIFICATION)
+            self._admission.set_stage(upload, Stage.CHECKING)
+            if is_small:
+                if forwards := self._start_forwards(offers, request):
+                    # The other holders get their copies before this one checks its own.
+                    await asyncio.sleep(0)
+                await self._admission.wait_for_check_slot()
+            await self._store_blobs(request.blobs, offers, upload)
+            self._admission.set_stage(upload, Stage.STORED)
+            delay_s = context.link.report_delay_s
+            self.report_blobs([self._describe_pin(pin) for pin in offers if pin in context.store.pins])
+            context.link.reach_point_after_send("holder.after_report")
+            # The answer follows the report, so that the sender turns to a substitute if this process pauses.
+            await asyncio.sleep(delay_s)
+            return Stored([context.name, *(await wait_for_first_result(forwards) or ())])
+        except RefusalError as error:
+            discard_futures(forwards)
+            return error
+        finally:
+            self._admission.end_upload(upload, forwards)
+
+    async def _store_blobs(
+        self, blobs: Sequence[OfferedBlob], offers: dict[Pin, Offer], upload: Upload
+    ) -> None:
+        # Two keepers each send one seed of a share, and the second write must include the first.
+        async with self._share_lock if any(blob.seeds for blob in blobs) else contextlib.nullcontext():
+            entries = [await self._create_entry(blob, offers[blob.pin].transfer) for blob in blobs]
+            self._admission.set_stage(upload, Stage.COMMITTING)
+            reach_crash_point("holder.before_fsync")
+            await self.hold_blobs(entries, self._admission.commit_delay_s if blobs[0].pin.clinic else 0.0)
+        self._record_access_keys({pin: offer.transfer.access_key for pin, offer in offers.items()})
+        reach_crash_point("holder.after_fsync")
+
+    def _start_forwards(self, offers: dict[Pin, Offer], request: Store) -> list[asyncio.Task[list[str]]]:
         context, count = self._context, request.forward_count
 
         def rank_substitutes(peer: Peer) -> list[Peer]:
@@ -169,7 +230,7 @@ class Holder:
                 request.candidates[count:], key=lambda item: get_index(item.name) != get_index(peer.name)
             )
 
-        forwards = [
+        return [
             context.tasks.start_task(
                 place_blobs(
                     context.exchange,
@@ -181,28 +242,6 @@ class Holder:
             )
             for peer in request.candidates[:count]
         ]
-        try:
-            for offer in offers.values():
-                await offer.transfer.wait_for_data()
-            # Two keepers each send one seed of a share, and the second write must include the first.
-            has_seeds = any(blob.seeds for blob in request.blobs)
-            async with self._share_lock if has_seeds else contextlib.nullcontext():
-                entries = [
-                    await self._create_entry(blob, offers[blob.pin].transfer) for blob in request.blobs
-                ]
-                reach_crash_point("holder.before_fsync")
-                await self.hold_blobs(entries)
-            self._record_access_keys({pin: offer.transfer.access_key for pin, offer in offers.items()})
-            reach_crash_point("holder.after_fsync")
-            delay_s = context.link.report_delay_s
-            self.report_blobs([self._describe_pin(pin) for pin in offers if pin in context.store.pins])
-            context.link.reach_point_after_send("holder.after_report")
-            # The answer follows the report, so that the sender turns to a substitute if this process pauses.
-            await asyncio.sleep(delay_s)
-            return Stored([context.name, *(await wait_for_first_result(forwards) or ())])
-        except RefusalError as error:
-            discard_futures(forwards)
-            return error
 
     def _is_restricted(self, digest: str) -> bool:
         """Whether the store has `digest`, and no version pins it, so that a read needs the access key.
@@ -221,7 +260,7 @@ class Holder:
             self._access_keys = {pin: key for pin, key in self._access_keys.items() if pin in pins}
         self._access_keys.update(access_keys)
 
-    def _receive_blob(self, connection: Connection, blob: OfferedBlob, priority: int) -> Transfer:
+    def _check_offer(self, blob: OfferedBlob) -> None:
         context, pin = self._context, blob.pin
         if (
             pin.expert not in context.genesis.initial_digests
@@ -231,17 +270,28 @@ class Holder:
             raise RefusalError("bad_request", f"{context.name} cannot hold {pin}")
         if pin.clinic and blob.size > context.codec.max_size:
             raise RefusalError("invalid_delta", f"{blob.size} bytes are too many for a contribution")
+        if blob.size > context.exchange.max_blob_bytes:
+            message = f"the size {blob.size} exceeds {context.exchange.max_blob_bytes} bytes"
+            raise RefusalError("blob_too_large", message)
+
+    def _receive_blobs(
+        self, connection: Connection, blobs: Sequence[OfferedBlob], priority: int
+    ) -> dict[Pin, Offer]:
+        receive_blob = self._context.exchange.receive_blob
         # The last argument is how long a partial blob is kept after its sender fails, so that the author can
         # resume the upload here.
-        return context.exchange.receive_blob(connection, blob, priority, STALL_S + POLL_S)
+        return {
+            blob.pin: Offer(receive_blob(connection, blob, priority, STALL_S + POLL_S), priority)
+            for blob in blobs
+        }
 
     async def _create_entry(self, blob: OfferedBlob, transfer: Transfer) -> Entry:
         """A contribution's metadata is its norm or, if it is masked, this clinic's share."""
         context, pin, data = self._context, blob.pin, transfer.data
-        stored = context.store.pins.get(pin)
+        stored, has_masks = context.store.pins.get(pin), context.genesis.is_masked and is_masked(data)
 
         def check_contribution() -> float | KeyShare:
-            if not (context.genesis.is_masked and is_masked(data)):
+            if not has_masks:
                 return context.codec.measure_norm(data, pin.expert)
             masked = MaskedBlob(data, get_masked_shape(context.codec, pin.expert))
             share = read_key_share(stored) if stored else KeyShare()
@@ -249,10 +299,9 @@ class Holder:
             key_pair = max(self._key_pairs, key=lambda item: item.public_key in keys)
             return extend_key_share(share, masked, key_pair, blob.seeds)
 
+        size = len(data) if has_masks else 8 * len(data)
         try:
-            metadata = (
-                await context.worker.run_sized(8 * len(data), check_contribution) if pin.clinic else 0.0
-            )
+            metadata = await context.worker.run_sized(size, check_contribution) if pin.clinic else 0.0
         except ValueError as error:
             context.link.report_problem("invalid_delta", str(error))
             raise RefusalError("invalid_delta", str(error)) from error

@@ -13,7 +13,7 @@ from peermoe.blobs.disk_limit import check_disk_limit
 from peermoe.blobs.download_batch import FetchBatch
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.mask_sums import MaskSums
-from peermoe.blobs.messages import Fetch, Reduce, Store, SumSeeds
+from peermoe.blobs.messages import BUSY_NOTIFICATION, Fetch, Reduce, Store, SumSeeds
 from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.step_feed import StepFeed
 from peermoe.blobs.store import BlobStore
@@ -66,6 +66,7 @@ from peermoe.transport.limiter import ByteLimiter
 logger = logging.getLogger(__name__)
 
 _PEER_REQUEST_DECODER = msgspec.msgpack.Decoder(Fetch | FetchBatch | Store | Reduce | SumSeeds)
+_BUSY_BODY = msgspec.msgpack.encode(BUSY_NOTIFICATION)
 _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
     Fetch
     | Store
@@ -81,7 +82,8 @@ _COORDINATOR_REQUEST_DECODER = msgspec.msgpack.Decoder(
 # Saves wait for the checks of uploads. A merge precedes training, because all its authors wait for it.
 _WORKER_NICENESS, _MERGE_NICENESS = 5, 2
 _CACHED_EXPERT_COUNT = 3
-_MIN_CACHE_BYTES = 8 << 20
+# A storage peer has no model in memory, and sums hundreds of the contributions that it has just received.
+_MIN_CACHE_BYTES = {"clinic": 8 << 20, "storage": 128 << 20}
 # The clinic joins without its notes if reading them makes no progress for this long.
 _INGESTION_STALL_S = 20.0
 
@@ -179,7 +181,7 @@ class ClinicNode:
             worker,
             self._read_local_blob,
             max_blob_bytes=storage.compute_max_blob_bytes(),
-            cache_bytes=max(cached_count * layout.expert.file_size, _MIN_CACHE_BYTES),
+            cache_bytes=max(cached_count * layout.expert.file_size, _MIN_CACHE_BYTES[config.role]),
             slot_count=config.upload_slots,
         )
         exchange.read_public, exchange.is_held = self._read_public_blob, lambda digest: digest in store.sizes
@@ -489,7 +491,9 @@ class _PeerHandler:
 
     def handle_notification(self, connection: Connection, body: bytes) -> None:
         is_excluded = connection.identity.key in self._node.excluded_keys
-        if self._node.context.link.joined_sequence is not None and not is_excluded:
+        if body == _BUSY_BODY:
+            self._node.author.handle_busy_holder(connection)
+        elif self._node.context.link.joined_sequence is not None and not is_excluded:
             self._node.step_feed.handle_notification(connection, body)
 
 

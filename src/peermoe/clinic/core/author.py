@@ -125,6 +125,12 @@ class Uploaded(NamedTuple):
     holder_names: Sequence[str] = ()
 
 
+class UploadQueued(NamedTuple):
+    """Its holder is busy, so a second upload would only add load."""
+
+    submission: Submission
+
+
 class RequestOpened(NamedTuple):
     submission: Submission
     after_refusal: int
@@ -147,6 +153,7 @@ Event = (
     | Masked
     | Fsynced
     | Uploaded
+    | UploadQueued
     | RequestOpened
     | RequestEnded
     | Tick
@@ -256,6 +263,8 @@ class AuthorCore:
             case Uploaded(submission, holder_count, holder_names) if submission.outcome is None:
                 submission.holder_names = holder_names
                 self._handle_upload(submission, holder_count)
+            case UploadQueued(submission) if submission.stage == Stage.UPLOADING:
+                submission.due_at = math.inf
             case RequestOpened(submission, after_refusal, is_repeat):
                 submission.acknowledged_sequences.add(after_refusal)
                 submission.open_request_count += 1

@@ -1,0 +1,115 @@
+import contextlib
+import errno
+import os
+import shutil
+from unittest import mock
+
+import pytest
+
+from peermoe.errors import RefusalError
+from tests.blobs.test_store import corrupt_blob, create_entry, open_store
+
+ENTRIES = [create_entry(54_000, seed) for seed in range(100)]
+
+
+def list_files(directory):
+    return sorted((directory / "blobs").iterdir())
+
+
+async def read_blobs(store, entries):
+    return [await store.read_blob(entry.pin.digest) == entry.data for entry in entries]
+
+
+async def release_entries(store, entries):
+    store.release_pins(entry.pin for entry in entries)
+    await store.put_blobs([])
+
+
+async def test_contributions_share_files_that_are_deleted_with_their_last_blob(tmp_path):
+    async with open_store(tmp_path) as store:
+        for entry in ENTRIES[:50]:
+            await store.put_blobs([entry])
+        await store.put_blobs(ENTRIES[50:])
+        assert len(list_files(tmp_path)) <= 4
+        await release_entries(store, ENTRIES[1:-1])
+        assert len(list_files(tmp_path)) == 2
+    async with open_store(tmp_path) as store:
+        assert await read_blobs(store, ENTRIES) == [True, *[False] * 98, True]
+        await release_entries(store, ENTRIES)
+        assert list_files(tmp_path) == []
+
+
+async def test_under_a_disk_limit_each_release_frees_its_space(tmp_path):
+    async with open_store(tmp_path, 10**7) as store:
+        await store.put_blobs(ENTRIES[:3])
+        await release_entries(store, ENTRIES[:2])
+    assert [path.stat().st_size for path in list_files(tmp_path)] == [54_000]
+
+
+async def test_a_confirmed_blob_was_fsynced_with_its_directory_entry(tmp_path):
+    durable_sizes = {}
+
+    def record_sync(descriptor):
+        durable_sizes[os.readlink(f"/proc/self/fd/{descriptor}")] = os.fstat(descriptor).st_size
+
+    async with open_store(tmp_path) as store:
+        with mock.patch.multiple(os, fsync=record_sync, fdatasync=record_sync):
+            for entry in ENTRIES[:3]:
+                await store.put_blobs([entry])
+                (path,) = list_files(tmp_path)
+                assert entry.data in path.read_bytes()[: durable_sizes[str(path)]]
+                assert str(path.parent) in durable_sizes
+
+
+@pytest.mark.parametrize("offset", [0, 20, 41, 47, 1000])
+async def test_damage_loses_only_its_own_record(tmp_path, offset):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:3])
+    (path,) = list_files(tmp_path)
+    content = bytearray(path.read_bytes())
+    content[len(content) // 3 + offset] ^= 0x40
+    # The second part is a torn append.
+    path.write_bytes(content + content[:5000])
+    async with open_store(tmp_path) as store:
+        assert await read_blobs(store, ENTRIES[:3]) == [True, False, True]
+        await store.put_blobs(ENTRIES[1:4])
+    async with open_store(tmp_path) as store:
+        assert all(await read_blobs(store, ENTRIES[:4]))
+
+
+async def test_a_blob_that_is_stored_again_over_its_damaged_record_survives_reopening(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:2])
+        corrupt_blob(tmp_path, ENTRIES[0])
+        await store.put_blobs(ENTRIES[:1])
+    async with open_store(tmp_path) as store:
+        assert all(await read_blobs(store, ENTRIES[:2]))
+
+
+async def test_a_failed_append_is_refused_and_keeps_the_earlier_records(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:1])
+        for _ in range(2):
+            with (
+                mock.patch.object(os, "fdatasync", side_effect=OSError(errno.ENOSPC, "No space left")),
+                pytest.raises(RefusalError, match="No space"),
+            ):
+                await store.put_blobs(ENTRIES[1:2])
+        assert len(list_files(tmp_path)) == 1
+        await store.put_blobs(ENTRIES[2:3])
+    async with open_store(tmp_path) as store:
+        assert await read_blobs(store, ENTRIES[:3]) == [True, False, True]
+
+
+@pytest.mark.parametrize("change", [os.unlink, lambda path: os.truncate(path, 100), None])
+async def test_a_pack_that_another_program_has_changed_is_reported_and_not_continued(tmp_path, change):
+    async with open_store(tmp_path) as store:
+        store.on_lost = (lost := []).extend
+        await store.put_blobs(ENTRIES[:2])
+        change(*list_files(tmp_path)) if change else shutil.rmtree(tmp_path / "blobs")
+        with contextlib.suppress(RefusalError):
+            await store.put_blobs(ENTRIES[2:3])
+        await store.check_files()
+        await store.put_blobs(ENTRIES[2:3])
+        assert await read_blobs(store, ENTRIES[:3]) == [False, False, True]
+        assert set(lost) == {entry.pin for entry in ENTRIES[:2]}
