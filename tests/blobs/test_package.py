@@ -47,13 +47,33 @@ def test_the_newest_step_applies_to_any_earlier_package_and_does_not_grow(is_see
 def test_prepared_initial_weights_give_the_same_version(folds):
     lineage, versions = Lineage(), []
     lineage.merge_deltas([create_coordinates(0)], folds=folds)
-    for initial_file in (None, lineage.packages.create_initial_file(0)):
+    for initial in (None, lineage.packages.create_initial_tensors(0)):
         CODEC.add_contributions(
             total := CODEC.create_sum(), [(CODEC.encode_delta(create_coordinates(1)), 1.0)]
         )
-        versions.append(lineage.packages.advance_version(0, lineage.package, total, [], folds, initial_file))
+        versions.append(lineage.packages.advance_version(0, lineage.package, total, [], folds, initial))
     assert versions[0] == versions[1]
-    assert versions[1][1].obj is initial_file.obj
+
+
+@pytest.mark.parametrize("is_factored", [False, True])
+@pytest.mark.parametrize("omitted_names", [(), ("input", "variance"), tuple(SHAPES)])
+def test_a_root_gets_the_digest_of_the_weights_without_building_them(is_factored, omitted_names):
+    generator, initial = np.random.default_rng(0), {}
+    for name, shape in SHAPES.items():
+        codes = generator.integers(-3, 4, shape, np.int8)
+        # A negative scale gives negative zeros, which an added zero would change.
+        initial[name] = codes * np.float32(-0.3)
+        if is_factored and len(shape) == 2:
+            initial[name] = FactoredMatrix(shape, lambda a, b, codes=codes: codes[a:b], np.float32(-0.3))
+    packages, delta = PackageCodec(CODEC, {0: "0" * 64}, lambda _: initial), create_coordinates(1)
+    for name in delta.keys() & omitted_names:
+        getattr(delta[name], "values", delta[name])[...] = 0
+    CODEC.add_contributions(total := CODEC.create_sum(), [(CODEC.encode_delta(delta), 1.0)])
+    version = packages.advance_version(
+        0, packages.create_initial_package(0), total, [], False, needs_weights=False
+    )
+    assert not version.weights
+    assert compute_digest(packages.materialise_weights(0, version.package)) == version.digest
 
 
 def test_a_clinic_derives_each_package_from_its_step_without_any_weights():

@@ -268,14 +268,16 @@ MUTATIONS = {
     "no-step-remainder": Mutation(
         "system",
         "peermoe.blobs.package.PackageCodec.advance_version",
-        lambda original, *arguments: original(*arguments[:4], [], *arguments[5:]),
+        lambda original, *arguments, **options: original(*arguments[:4], [], *arguments[5:], **options),
         # Under `lowrank`, only an API delta leaves a remainder above float32's rounding.
         ("submit_contribution",),
     ),
     "remainder-added-twice": Mutation(
         "system",
         "peermoe.blobs.package.PackageCodec.advance_version",
-        lambda original, *arguments: original(*arguments[:4], 2 * arguments[4], *arguments[5:]),
+        lambda original, *arguments, **options: original(
+            *arguments[:4], 2 * arguments[4], *arguments[5:], **options
+        ),
         ("submit_contribution",),
         variant="lowrank",
     ),

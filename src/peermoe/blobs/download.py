@@ -161,10 +161,13 @@ class Transfer:
             if request.source.node != sources[0].node:
                 request.cancel()
 
-    def accept_push(self, connection: Connection, push_id: int, buffer: memoryview) -> None:
-        """Call before `download` starts."""
+    def accept_push(
+        self, connection: Connection, push_id: int, buffer: memoryview
+    ) -> asyncio.Future[Exception | None]:
+        """Call before `download` starts. Return the end of the flow."""
         self.data, self._requests = buffer, [_Request(Source(connection, None))]
-        connection.accept_push(push_id, self._create_inflow(self._requests[0]))
+        connection.accept_push(push_id, inflow := self._create_inflow(self._requests[0]))
+        return inflow.ended
 
     async def wait_for_data(self) -> memoryview:
         while not (self.is_verified or self.error):

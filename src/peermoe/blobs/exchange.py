@@ -9,7 +9,7 @@ from functools import partial
 
 import numpy as np
 
-from peermoe.blobs.access import PUBLIC, compute_access_key
+from peermoe.blobs.access import PUBLIC, compute_access_key, is_expected_content
 from peermoe.blobs.download import SMALL_BLOB_BYTES, Source, Transfer, get_relay_priority, list_sources
 from peermoe.blobs.download_batch import MAX_BATCH_BYTES, BatchFlow, DownloadBatch, FetchBatch
 from peermoe.blobs.messages import Fetch, OfferedBlob, Priority, Sources
@@ -85,6 +85,8 @@ class BlobExchange:
         # The downloads that are part of a batch, and the batches that have not started, by their route.
         self._batches: dict[_Key, DownloadBatch] = {}
         self._open_batches: dict[tuple[object, ...], DownloadBatch] = {}
+        # Small contributions that need no task until their push fails or they get another source -> `retry_s`
+        self._pushes: dict[Transfer, float] = {}
         self._cache: dict[_Key, _CacheEntry] = {}
         self._cached_bytes = 0
         self._offers: dict[str, list[Offer]] = {}
@@ -115,6 +117,8 @@ class BlobExchange:
             self._tasks.start_task(self._run_transfer(transfer, retry_s))
         elif batch := self._batches.get(key):
             batch.raise_priority(priority)
+        else:
+            self._release_push(transfer)
         transfer.add_sources(sources, priority)
         return transfer
 
@@ -159,7 +163,15 @@ class BlobExchange:
     ) -> Transfer:
         """Call while the Store request is handled, because pushed bytes follow it at once."""
         sources = [Source(connection, None)]
-        running = self._downloads.get((blob.pin.digest, blob.size, blob.access_key))
+        running = self._downloads.get(key := (blob.pin.digest, blob.size, blob.access_key))
+        is_small = blob.size <= min(SMALL_BLOB_BYTES, self.max_blob_bytes)
+        if blob.push_id and blob.access_key and is_small and not (running or key in self._cache):
+            transfer = self._create_transfer(key, priority)
+            transfer.add_sources(sources, priority)
+            self._pushes[transfer] = retry_s
+            ended = transfer.accept_push(connection, blob.push_id, self.allocate_buffer(blob.size))
+            ended.add_done_callback(lambda _: self._finish_push(transfer))
+            return transfer
         if running and connection.identity.name == blob.pin.clinic:
             # The author has stopped sending to the holder from which this transfer is streamed.
             running.switch_sources(sources)
@@ -252,6 +264,18 @@ class BlobExchange:
         # The first callback, so that any other may start the same transfer again.
         transfer.add_done_callback(self._finish_transfer)
         return transfer
+
+    def _finish_push(self, transfer: Transfer) -> None:
+        is_complete = transfer in self._pushes and transfer.received == transfer.size
+        if is_complete and is_expected_content(transfer.data, transfer.digest, transfer.access_key):
+            del self._pushes[transfer]
+            transfer.set_result(transfer.data)
+        else:
+            self._release_push(transfer)
+
+    def _release_push(self, transfer: Transfer) -> None:
+        if (retry_s := self._pushes.pop(transfer, None)) is not None:
+            self._tasks.start_task(self._run_transfer(transfer, retry_s))
 
     async def _run_batch(self, batch: DownloadBatch) -> None:
         self._open_batches.clear()

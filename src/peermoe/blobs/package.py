@@ -30,6 +30,8 @@ from peermoe.blobs.sections import read_weights_digest as read_weights_digest
 from peermoe.blobs.snapshot import COARSE_ENCODING, FINE_ENCODING, Increment, Snapshot, SnapshotCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
+from peermoe.blobs.weights_digest import InitialTensors as InitialTensors
+from peermoe.blobs.weights_digest import compute_weights_digest, write_initial_tensor
 from peermoe.model.basis import Basis, VersionTensors
 from peermoe.model.factors import FactoredMatrix, Factors, Matrix
 from peermoe.model.protocol import Vector
@@ -39,11 +41,10 @@ _FORMAT_VERSION, _RELEASED_FORMAT_VERSION = 2, 1
 # Writing a smaller part again costs less than a file of its own.
 _MIN_SHARED_BYTES: Final = 128 << 10
 
-InitialTensors = Mapping[str, Vector | FactoredMatrix]
-
 
 class MergedVersion(NamedTuple):
     package: Buffer
+    # May be empty unless the caller needs them.
     weights: Buffer
     digest: str
     step: Buffer
@@ -132,9 +133,10 @@ class PackageCodec:
         total: UpdateSum,
         remainders: Sequence[Buffer],
         folds: bool,
-        initial_file: memoryview | None = None,
+        initial: InitialTensors | None = None,
+        needs_weights: bool = True,
     ) -> MergedVersion:
-        """With `folds`, the child has the next generation of bases. Overwrites `total` and `initial_file`."""
+        """With `folds`, the child has the next generation of bases. Overwrites `total`."""
         if not self.codec.has_coordinates:
             weights = self._add_to_weights(parent, dense_step := self.codec.extract_step(total, remainders))
             digest = compute_digest(weights)
@@ -142,7 +144,10 @@ class PackageCodec:
         contents = self._read_package(expert, parent)
         step = self._extract_step(expert, contents.state, total, remainders, folds)
         contents = self._apply_step(expert, contents, step)
-        digest = compute_digest(weights := self._build_weights(expert, contents, initial_file))
+        if needs_weights or contents.snapshot:
+            digest = compute_digest(weights := self._build_weights(expert, contents, initial))
+        else:
+            digest, weights = self._compute_seeded_digest(expert, contents.state, initial), memoryview(b"")
         package = _pack_blob(PACKAGE_MAGIC, digest, contents)
         # Without a snapshot, a package is no larger than a step, and needs no parent.
         step_blob = _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package
@@ -177,13 +182,10 @@ class PackageCodec:
         return weights
 
     @use_default_float_environment()
-    def create_initial_file(self, expert: int) -> memoryview | None:
-        """Return the seeded weights, if versions are built on them. They take most of a merge's time."""
-        if not (self.codec.has_coordinates and expert in self._seeded_digests):
-            return None
-        file, vector = self.codec.layout.allocate_file()
-        self._write_initial_weights(expert, vector)
-        return file
+    def create_initial_tensors(self, expert: int) -> InitialTensors | None:
+        """Return the seeded weights, if versions are built on them, for `advance_version`."""
+        is_seeded = self.codec.has_coordinates and expert in self._seeded_digests
+        return self._create_initial_weights(expert) if is_seeded else None
 
     def find_initial_package(self, expert: int, digest: str) -> Buffer | None:
         """Return a parent for `advance_version` if `digest` is that of the seeded weights."""
@@ -298,18 +300,27 @@ class PackageCodec:
         return _attach_snapshot(step.state, snapshots.add_increment(_unpack_snapshot(parent), step.increment))
 
     def _build_weights(
-        self, expert: int, contents: _Package, initial_file: memoryview | None = None
+        self, expert: int, contents: _Package, initial: InitialTensors | None = None
     ) -> memoryview:
         codec, state, snapshot = self.codec, contents.state, _unpack_snapshot(contents)
-        (file, vector), seed = codec.layout.allocate_file(), self._get_seed(expert)
-        if initial_file is not None and snapshot.is_seeded:
-            file, vector = initial_file, codec.layout.view_vector(initial_file)
-            seed = seed._replace(write_weights=lambda _: None)
+        (file, vector), seed = codec.layout.allocate_file(), self._get_seed(expert, initial)
         current = state.generation, state.coordinates
         SnapshotCodec(codec, seed).write_weights(snapshot, current, vector)
         if state.buffers.edges:
             codec.add_exact_tensors(vector, state.buffers.decode_vector(codec.exact_layout.element_count))
         return file.toreadonly()
+
+    def _compute_seeded_digest(self, expert: int, state: _State, initial: InitialTensors | None) -> str:
+        layout, exact_layout = self.codec.get_layout(expert), self.codec.exact_layout
+        buffers = exact_layout.split_vector(state.buffers.decode_vector(exact_layout.element_count))
+        return compute_weights_digest(
+            self.codec.layout,
+            initial or self._require_initial_weights(expert),
+            layout,
+            state.generation,
+            state.coordinates.decode_vector(layout.length),
+            buffers if state.buffers.edges else {},
+        )
 
     def _add_to_weights(self, parent: Buffer, step: Buffer) -> memoryview:
         file, vector = self.codec.layout.allocate_file()
@@ -317,19 +328,21 @@ class PackageCodec:
         self.codec.apply_update(vector, step)
         return file.toreadonly()
 
-    def _get_seed(self, expert: int) -> Seed:
-        return Seed(expert, self._seeded_digests.get(expert), partial(self._write_initial_weights, expert))
+    def _get_seed(self, expert: int, initial: InitialTensors | None = None) -> Seed:
+        write_weights = partial(self._write_initial_weights, expert, initial)
+        return Seed(expert, self._seeded_digests.get(expert), write_weights)
 
-    def _write_initial_weights(self, expert: int, vector: Vector) -> None:
+    def _write_initial_weights(self, expert: int, initial: InitialTensors | None, vector: Vector) -> None:
+        tensors = initial or self._require_initial_weights(expert)
+        for name, view in self.codec.layout.split_vector(vector).items():
+            write_initial_tensor(tensors[name], view)
+
+    def _require_initial_weights(self, expert: int) -> InitialTensors:
         if (tensors := self._create_initial_weights(expert)) is None:
             raise ValueError(
                 f"the package needs the initial weights of expert {expert}, which are not seeded"
             )
-        for name, view in self.codec.layout.split_vector(vector).items():
-            if isinstance(tensor := tensors[name], FactoredMatrix):
-                tensor.write_initial_rows(view)
-            else:
-                view[...] = tensor
+        return tensors
 
 
 def _has_header(blob: Buffer, magic: bytes) -> bool:

@@ -13,6 +13,7 @@ from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.step_feed import StepFeed, compute_topic
 from peermoe.blobs.store import Entry
 from peermoe.blobs.update_codec import UpdateSum
+from peermoe.blobs.weights_digest import InitialTensors
 from peermoe.clinic.context import ClinicContext
 from peermoe.clinic.holder import Holder
 from peermoe.clinic.job_errors import convert_job_errors
@@ -27,7 +28,7 @@ logger = logging.getLogger(__name__)
 # A merge needs about 40 times a contribution's size. With two at once, one computes while the other waits.
 _MAX_CONCURRENT_CONTRIBUTION_BYTES, _MIN_SLOT_COUNT = 1 << 20, 2
 
-_InitialFile = asyncio.Future[memoryview | None] | None
+_Initial = asyncio.Future[InitialTensors | None] | None
 
 
 class MergeRoot:
@@ -54,8 +55,8 @@ class MergeRoot:
             async with self._merge_slots:
                 if self._newest_hashes[plan.lineage] != plan_hash:
                     raise RefusalError("superseded", "a later plan has arrived")
-                with convert_job_errors(), self._prepare_initial_file(plan.expert) as initial_file:
-                    result = await self._execute_plan(plan, step_key, initial_file)
+                with convert_job_errors(), self._prepare_initial_tensors(plan.expert) as initial:
+                    result = await self._execute_plan(plan, step_key, initial)
         except RefusalError as error:
             unavailable = str(error)[:500] if error.code == UNAVAILABLE_CODE else None
             link.send_message(MergeFailed(plan_hash, f"{error.code}: {error}"[:500], unavailable))
@@ -66,7 +67,7 @@ class MergeRoot:
             self._plan_hashes.remove(plan_hash)
 
     @contextlib.contextmanager
-    def _prepare_initial_file(self, expert: int) -> Iterator[_InitialFile]:
+    def _prepare_initial_tensors(self, expert: int) -> Iterator[_Initial]:
         """Use the wait for the seal's commit. One merge at a time does, which bounds the memory."""
         if self._is_preparing:
             yield None
@@ -74,7 +75,7 @@ class MergeRoot:
         context, self._is_preparing = self._context, True
         future = asyncio.ensure_future(
             self._reducer.worker.run_sized(
-                context.layout.expert.file_size, context.packages.create_initial_file, expert
+                context.layout.expert.file_size, context.packages.create_initial_tensors, expert
             )
         )
         try:
@@ -83,9 +84,7 @@ class MergeRoot:
             self._is_preparing = False
             discard_futures([future])
 
-    async def _execute_plan(
-        self, plan: MergePlan, step_key: bytes, initial_file: _InitialFile
-    ) -> MergeResult:
+    async def _execute_plan(self, plan: MergePlan, step_key: bytes, initial: _Initial) -> MergeResult:
         context, get_time = self._context, asyncio.get_running_loop().time
         started_at, topic = get_time(), compute_topic(step_key, plan.lineage)
         sources = plan.list_sources()
@@ -112,7 +111,7 @@ class MergeRoot:
                 plan,
                 total,
                 inputs,
-                await initial_file if initial_file else None,
+                await initial if initial else None,
             )
         except ValueError as error:
             raise RefusalError("invalid_sum", str(error)) from error
@@ -140,12 +139,14 @@ class MergeRoot:
         await self._reducer.run_pass(1, released_sum.add_result, total)
 
     def _compute_version(
-        self, plan: MergePlan, total: UpdateSum, inputs: list[Buffer], initial_file: memoryview | None
+        self, plan: MergePlan, total: UpdateSum, inputs: list[Buffer], initial: InitialTensors | None
     ) -> tuple[MergeResult, list[Transfer]]:
         """The blobs are the package, the step, and under a lossy encoding its remainder."""
         parent, *added = inputs
         packages = self._context.packages
-        version = packages.advance_version(plan.expert, parent, total, added, plan.folds, initial_file)
+        version = packages.advance_version(
+            plan.expert, parent, total, added, plan.folds, initial, needs_weights=False
+        )
         has_package = version.package is not version.weights
         package = create_transfer(version.package, Priority.MERGE, None if has_package else version.digest)
         step = create_transfer(version.step, Priority.MERGE)

@@ -1,7 +1,7 @@
 """A large matrix's public basis: its changes are `coordinates @ basis`. See journal/public-basis.md."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Final
 
 import numpy as np
@@ -85,11 +85,17 @@ class Basis:
 
     def add_coordinates(self, coordinates: Matrix, matrix: Matrix) -> None:
         """Add the change that `coordinates` describe to `matrix`, in place."""
+        step = max(1, _BLOCK_LENGTH // self.shape[1])
+        row_blocks = [slice(start, start + step) for start in range(0, len(matrix), step)]
+        for rows, change in zip(row_blocks, self.iterate_row_changes(coordinates, row_blocks), strict=True):
+            matrix[rows] += change
+
+    def iterate_row_changes(self, coordinates: Matrix, row_blocks: Iterable[slice]) -> Iterator[Matrix]:
+        """Yield each block of the change that `coordinates` describe."""
         signed = np.concatenate([coordinates, -coordinates], axis=self.axis)
         indices = self.groups + np.int32(self.rank) * (self.signs < 0)
-        step = max(1, _BLOCK_LENGTH // self.shape[1])
-        for rows in (slice(start, start + step) for start in range(0, len(matrix), step)):
-            matrix[rows] += signed[rows].take(indices, axis=1) if self.axis else signed[indices[rows]]
+        for rows in row_blocks:
+            yield signed[rows].take(indices, axis=1) if self.axis else signed.take(indices[rows], axis=0)
 
     def sum_groups(self, matrix: Matrix) -> Matrix:
         """Return each group's signed sum along `axis`. The other axis may have any length."""
