@@ -36,9 +36,10 @@ typedef int16_t Shorts __attribute__((vector_size(2 * LANES), aligned(2), may_al
 #define FOR_VECTORS(index, count) for (Size index = 0; index < (count); index += LANES)
 
 /* outputs = inputs @ (matrix + left @ right).T + bias. `left_gradient` has the shape of left.T.
- * `max_input_norm` is 0 for a matrix of `pack_matrix`, and otherwise at most the result of `pack_codes`. */
+ * `max_input_norm` is 0 for a matrix of `pack_matrix`, and otherwise at most the result of `pack_codes`.
+ * `max_gradient_norm` is the same for `transposed`. */
 typedef struct {
-    Size input_width, output_width, rank, max_input_norm;
+    Size input_width, output_width, rank, max_input_norm, max_gradient_norm;
     const int32_t *matrix, *transposed;
     const float *bias, *left, *right;
     float *bias_gradient, *left_gradient;
@@ -353,9 +354,7 @@ static void quantise_inputs(const Arrays *arrays, const float *inputs, Size widt
     }
 }
 
-/* out += (the last quantised inputs) @ matrix.T */
-INLINE void add_packed_product(const Arrays *arrays, float *out, const int32_t *matrix, Size width, Size depth,
-                               int has_bytes) {
+INLINE void add_tiles(const Arrays *arrays, float *out, const int32_t *matrix, Size width, Size depth, int has_bytes) {
     Size row_count = arrays->token_count, tile_count = (row_count + TILE_ROWS - 1) / TILE_ROWS;
     Size word_count = depth / (has_bytes ? 4 : 2), chunk_count = word_count / CHUNK_WORDS;
     Size row_length = word_count + has_bytes * chunk_count, panel_bytes = PANEL_WIDTH * row_length * sizeof(int32_t);
@@ -376,9 +375,40 @@ INLINE void add_packed_product(const Arrays *arrays, float *out, const int32_t *
     }
 }
 
-static __attribute__((noinline)) void add_16_bit_product(const Arrays *arrays, float *out, const int32_t *matrix,
-                                                         Size width, Size depth) {
-    add_packed_product(arrays, out, matrix, width, depth, 0);
+/* out += (the last quantised inputs) @ matrix.T */
+static __attribute__((noinline)) void add_packed_product(const Arrays *arrays, float *out, const int32_t *matrix,
+                                                         Size width, Size depth, Size max_norm) {
+    if (max_norm)
+        add_tiles(arrays, out, matrix, width, depth, 1);
+    else
+        add_tiles(arrays, out, matrix, width, depth, 0);
+}
+
+/* out = inputs @ codes.T, for few rows of `inputs` and codes that are not packed. `width` is at most 512, and
+ * `workspace` has as many 16-bit values. */
+void multiply_codes(float *out, const float *inputs, const int8_t *codes, Size row_count, Size unit_count,
+                    Size width, float code_scale, int16_t *workspace) {
+    for (Size m = 0; m < row_count; m++, inputs += width, out += unit_count) {
+        float peak = 1e-20f;
+        FOR(k, width) peak = fabsf(inputs[k]) > peak || isnan(inputs[k]) ? fabsf(inputs[k]) : peak;
+        FOR(k, width) workspace[k] = round_values((Floats){inputs[k] / peak * INT16_MAX})[0];
+        for (Size start = 0; start < unit_count; start += 4) {
+            /* The last block overlaps the previous one. */
+            Size n = start + 4 <= unit_count ? start : unit_count - 4;
+            __m256i sums[4] = {0};
+            for (Size k = 0; k < width; k += 16) {
+                __m256i values = _mm256_loadu_si256((const void *)(workspace + k));
+                __builtin_prefetch((const void *)((uintptr_t)codes + (n + 12) * width + 4 * k));
+                UNROLL FOR(r, 4) {
+                    __m256i row = _mm256_cvtepi8_epi16(_mm_loadu_si128((const void *)(codes + (n + r) * width + k)));
+                    sums[r] = _mm256_add_epi32(sums[r], _mm256_madd_epi16(row, values));
+                }
+            }
+            __m256i halves = _mm256_hadd_epi32(_mm256_hadd_epi32(sums[0], sums[1]), _mm256_hadd_epi32(sums[2], sums[3]));
+            __m128i totals = _mm_add_epi32(_mm256_castsi256_si128(halves), _mm256_extracti128_si256(halves, 1));
+            _mm_storeu_ps(out + n, _mm_cvtepi32_ps(totals) * (peak / INT16_MAX * code_scale));
+        }
+    }
 }
 
 /* The parts of a layer */
@@ -394,10 +424,7 @@ static void add_linear(const Arrays *arrays, const Layer *layer, int index, floa
     Size row_count = arrays->token_count, width = linear->output_width, rank = linear->rank;
     FOR(m, row_count) FOR_VECTORS(n, width) VECTOR(out + m * width + n) += VECTOR(linear->bias + n);
     if (index != KEY && index != VALUE) quantise_inputs(arrays, inputs, linear->input_width, linear->max_input_norm);
-    if (linear->max_input_norm)
-        add_packed_product(arrays, out, linear->matrix, width, linear->input_width, 1);
-    else
-        add_16_bit_product(arrays, out, linear->matrix, width, linear->input_width);
+    add_packed_product(arrays, out, linear->matrix, width, linear->input_width, linear->max_input_norm);
     if (!rank) return;
     transpose_left(arrays, linear);
     project_rows(arrays->hidden[index], inputs, linear->right, row_count, rank, linear->input_width);
@@ -414,8 +441,8 @@ static void differentiate_linear(const Arrays *arrays, const Layer *layer, int i
     add_product(linear->left_gradient, width, (Strided){arrays->hidden[index], 1, rank}, gradients, width, rank,
                 width, row_count);
     if (!out) return;
-    quantise_inputs(arrays, gradients, width, 0);
-    add_16_bit_product(arrays, out, linear->transposed, input_width, width);
+    quantise_inputs(arrays, gradients, width, linear->max_gradient_norm);
+    add_packed_product(arrays, out, linear->transposed, input_width, width, linear->max_gradient_norm);
     transpose_left(arrays, linear);
     project_rows(arrays->hidden_gradients, gradients, arrays->left, row_count, rank, width);
     add_product(out, input_width, (Strided){arrays->hidden_gradients, rank, 1}, linear->right, input_width,

@@ -38,9 +38,9 @@ def _declare_fields(field_type: Any, names: str) -> list[tuple[str, Any]]:
 
 
 class Linear(ctypes.Structure):
-    _fields_ = _declare_fields(_Size, "input_width output_width rank max_input_norm") + _declare_fields(
-        _Address, "matrix transposed bias left right bias_gradient left_gradient"
-    )
+    _fields_ = _declare_fields(
+        _Size, "input_width output_width rank max_input_norm max_gradient_norm"
+    ) + _declare_fields(_Address, "matrix transposed bias left right bias_gradient left_gradient")
 
 
 class Norm(ctypes.Structure):
@@ -85,6 +85,7 @@ def _load_library() -> ctypes.CDLL:
     library = ctypes.CDLL(str(path))
     library.pack_matrix.argtypes = [*[_Address] * 4, *[_Size] * 3, _Address]
     library.pack_codes.argtypes = [*[_Address] * 3, _Size, _Size]
+    library.multiply_codes.argtypes = [*[_Address] * 3, *[_Size] * 3, ctypes.c_float, _Address]
     library.measure_workspace.restype = library.pack_codes.restype = _Size
     return library
 
@@ -108,6 +109,17 @@ def pack_codes(codes: NDArray[np.int8], scales: Vector) -> tuple[NDArray[np.uint
     packed = _allocate_words(row_count * (width // 4 + width // _CODE_CHUNK_LENGTH + 1))
     addresses = (array.ctypes.data for array in (packed, codes, scales))
     return packed, _load_library().pack_codes(*addresses, row_count, width)
+
+
+def multiply_codes(inputs: Vector, codes: NDArray[np.int8], code_scale: float) -> Vector:
+    """Return `inputs @ codes.T * code_scale`. Each row of `inputs` is rounded to 16 bits."""
+    (unit_count, width), inputs = codes.shape, np.ascontiguousarray(inputs, np.float32)
+    if not (codes.flags.c_contiguous and unit_count >= 4 and inputs.shape[1] == width in range(16, 513, 16)):
+        raise ValueError(f"the kernels cannot multiply the shapes {inputs.shape} and {codes.shape}")
+    products, workspace = np.empty((len(inputs), unit_count), np.float32), np.empty(width, np.int16)
+    addresses = (array.ctypes.data for array in (products, inputs, codes))
+    _load_library().multiply_codes(*addresses, *products.shape, width, code_scale, workspace.ctypes.data)
+    return products
 
 
 def _describe_matrix(matrix: Vector) -> Any:
@@ -142,9 +154,17 @@ class PackedMatrix:
         return _pack_matrix(*self._combine_changes())
 
     @cached_property
-    def transposed(self) -> NDArray[np.uint8]:
+    def transposed(self) -> tuple[NDArray[np.uint8], int]:
+        """Also return `Linear.max_gradient_norm`. A gradient's noise exceeds the error of 8-bit products."""
         matrix, left, right = self._combine_changes()
-        return _pack_matrix(matrix.T, right.T, left.T)
+        if len(matrix) % _CODE_CHUNK_LENGTH:
+            return _pack_matrix(matrix.T, right.T, left.T), 0
+        values = left @ right
+        values += matrix
+        scales = np.maximum(np.maximum(values.max(axis=0), -values.min(axis=0)) / _MAX_CODE, 1e-20)
+        values /= scales
+        # A value that is not finite reaches the gradients through its scale.
+        return pack_codes(np.rint(np.nan_to_num(values, copy=False), out=values).astype(np.int8).T, scales)
 
     def _combine_changes(self) -> tuple[Vector, Vector, Vector]:
         matrix, left, right = self._pretrained, self._pretrained[:, :0], self._pretrained[:0]

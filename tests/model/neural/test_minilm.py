@@ -5,6 +5,7 @@ import pytest
 from peermoe.data.generate import LABELS
 from peermoe.model import kernels, registry
 from peermoe.model.neural.encoder import DEFAULT_ENCODER, Encoder, find_encoder_files
+from peermoe.model.neural.products import ShiftedCodes, compute_scales
 from tests.support.kernels import instruction_set
 
 __all__ = ["instruction_set"]
@@ -50,6 +51,19 @@ def test_8_bit_product_overflows_no_sum(instruction_set, is_parallel):
     expected = (expected - expected.mean(axis=1, keepdims=True)) / expected.std(axis=1, keepdims=True)
     kernels.LayerPass(layers, [1] * len(inputs), 1, 0, 1e-12, False).run_forward(inputs)
     assert np.abs(inputs - expected).max() < 0.2
+
+
+@pytest.mark.parametrize("shift", [0, 63])
+def test_exact_inputs_have_the_products_of_onnx_runtime(instruction_set, shift):
+    generator, shape = np.random.default_rng(0), (703, 384)
+    codes, inputs = generator.integers(-128, 128, 703 * 384 + 64, np.int8), generator.normal(size=(5, 384))
+    # The largest sum.
+    codes[:1000], inputs[0], inputs[1] = -128, 1, 0
+    inputs = (inputs / compute_scales(inputs)).astype(np.float32)
+    actual, expected = (
+        ShiftedCodes(codes, shape, 64, uses).multiply_inputs(shift, inputs) for uses in (1, 0)
+    )
+    assert actual == pytest.approx(expected, abs=2e-4 * float(expected[2:].std()), rel=1e-6)
 
 
 def test_codes_whose_products_could_saturate_are_refused():

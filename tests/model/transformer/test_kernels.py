@@ -47,7 +47,10 @@ def measure_error(actual, expected):
 
 
 @pytest.mark.parametrize("rank", [1, 4, 7])
-def test_features_and_gradients_are_those_of_pytorch(encoders, rank):
+@pytest.mark.parametrize("has_8_bit_gradients", [False, True])
+def test_features_and_gradients_are_those_of_pytorch(encoders, rank, has_8_bit_gradients, monkeypatch):
+    if not has_8_bit_gradients:
+        monkeypatch.setattr(kernels, "_CODE_CHUNK_LENGTH", 128)
     compiled, reference = encoders
     states = reference.compute_states(reference.tokenize_texts(TEXTS), False)
     factors, targets = draw_factors(reference, rank), torch.randn(len(TEXTS), 32).numpy()
@@ -63,7 +66,7 @@ def test_features_and_gradients_are_those_of_pytorch(encoders, rank):
     # A key's bias shifts all scores of a query alike, so its gradient is zero.
     errors = {n: measure_error(actual[n], expected[n]) for n in expected if not n.endswith("key.bias")}
     assert len(errors) == 30
-    assert max(errors.values()) < 2e-3, errors
+    assert max(errors.values()) < (0.03 if has_8_bit_gradients else 2e-3), errors
 
 
 @pytest.mark.parametrize("is_dense", [False, True])
@@ -79,7 +82,7 @@ def test_changes_of_a_packed_matrix_equal_factors_in_both_directions(encoders, i
         encoder.compute_gradients(states, weights, [name], lambda _, features: features)[name]
         for weights in (LayerWeights(parameters, {}, False), LayerWeights(encoder.parameters, factors, False))
     )
-    assert measure_error(packed, factored) < 2e-3
+    assert measure_error(packed, factored) < 0.03
 
 
 def test_features_are_the_same_bits_in_any_batch(encoders):

@@ -235,7 +235,8 @@ def test_factored_and_dense_experts_give_the_same_answers(network):
         predict_texts(network.trainers[CLINIC], TEXTS, network.shared, experts)
         for experts in (dense, factored, network.export_experts())
     )
-    assert np.abs(first - second).max() < 1e-5 < np.abs(first - unchanged).max()
+    # A dense change is rounded to 16 bits with its matrix.
+    assert np.abs(first - second).max() < 1e-4 < np.abs(first - unchanged).max()
 
 
 def test_prediction_depends_on_neither_the_batch_nor_concurrent_training(network):

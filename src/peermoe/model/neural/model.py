@@ -59,7 +59,8 @@ class NeuralModel:
 
     @cached_property
     def _shifted_codes(self) -> ShiftedCodes:
-        return ShiftedCodes(self._general_codes, self.spec.expert_shapes["hidden"], self.spec.expert_count)
+        shape, uses_kernels = self.spec.expert_shapes["hidden"], read_options(self.spec).uses_kernels()
+        return ShiftedCodes(self._general_codes, shape, self.spec.expert_count, uses_kernels)
 
     def _multiply_initial(self, expert: int, inputs: Vector) -> Vector:
         return self._shifted_codes.multiply_inputs(expert, inputs)

@@ -8,6 +8,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
+from peermoe.model import kernels
 from peermoe.model.builtin.randomness import CODE_SCALE
 from peermoe.model.factors import Matrix
 from peermoe.model.neural.encoder import create_session
@@ -63,7 +64,10 @@ def round_inputs(inputs: Matrix) -> Matrix:
 class ShiftedCodes:
     """The matrices of one `shape` that start at the first `shift_count` indices of `codes`. Thread-safe."""
 
-    def __init__(self, codes: NDArray[np.int8], shape: tuple[int, ...], shift_count: int) -> None:
+    def __init__(
+        self, codes: NDArray[np.int8], shape: tuple[int, ...], shift_count: int, uses_kernels: bool = False
+    ) -> None:
+        self._codes, self._shape, self._uses_kernels = codes, shape, uses_kernels
         # With overlapping rows, a shift of the matrix becomes a shift of the input.
         self._width = shape[1] + shift_count
         windows = np.lib.stride_tricks.sliding_window_view(codes, self._width)
@@ -72,7 +76,11 @@ class ShiftedCodes:
     def multiply_inputs(self, shift: int, inputs: Matrix) -> Matrix:
         """Return `inputs @ matrix.T`. Each row of `inputs` must be divided by its `compute_scales`."""
         digits, residuals = [np.rint(inputs)], inputs
-        for _ in range(2 if np.abs(inputs - digits[0]).max() > _MAX_RESIDUAL else 0):
+        is_rounded = not np.abs(inputs - digits[0]).max() > _MAX_RESIDUAL
+        if self._uses_kernels and not is_rounded:
+            codes = self._codes[shift:][: self._shape[0] * self._shape[1]].reshape(self._shape)
+            return kernels.multiply_codes(inputs, codes, float(CODE_SCALE))
+        for _ in range(0 if is_rounded else 2):
             residuals = (residuals - digits[-1]) * (2 * _MAX_DIGIT)
             digits.append(np.rint(residuals))
         padded = np.full((len(digits), len(inputs), self._width), _MAX_DIGIT, np.uint8)

@@ -87,7 +87,8 @@ class _Description:
         linear.output_width, linear.input_width, linear.matrix = row_count, width, matrix.packed.ctypes.data
         linear.bias, linear.bias_gradient = self._describe_vector(f"{name}.bias")
         if self.is_training:
-            linear.transposed = matrix.transposed.ctypes.data
+            transposed, linear.max_gradient_norm = matrix.transposed
+            linear.transposed = transposed.ctypes.data
         if matrix_name in self._factors:
             left, right = self._factors[matrix_name]
             linear.rank = rank = right.shape[1]
