@@ -23,8 +23,8 @@ from tests.blobs.test_codec import compute_error_bound
 
 LENGTH = CODEC.get_layout(0).length
 WIDE_CODEC = create_codec({"weight": (256, 256)}, ranks=({"weight": Rank(1, 32)},))
-# A fold rounds its coordinates to int8, and so does each flattening of the snapshot.
-MAX_FOLDED_LOST_SHARE = 0.02
+# A fold rounds its coordinates to int16, and so does each flattening of the snapshot.
+MAX_FOLDED_LOST_SHARE = 2e-4
 
 
 @pytest.mark.parametrize("is_seeded", [True, False])
@@ -187,10 +187,30 @@ def test_late_work_on_earlier_bases_is_merged():
         ]
         lineage.merge_blobs(blobs, group_size=2, folds=True)
         lineage.merge_blobs(blobs[:1])
-        assert lineage.measure_lost_share() < 0.006
+        assert lineage.measure_lost_share() < MAX_LOST_SHARE
 
 
-def test_folds_reach_full_rank_in_under_two_bytes_a_weight_and_keep_an_early_contribution():
+@pytest.mark.parametrize("folds", [False, True])
+def test_folds_lose_no_more_than_other_merges(folds):
+    lineage = Lineage()
+    for seed in range(8):
+        lineage.merge_deltas([create_coordinates(seed)], folds=folds)
+    assert lineage.measure_lost_share() < MAX_LOST_SHARE
+
+
+def test_stored_step_of_version_2_flattens_to_its_own_width():
+    lineage = Lineage(WIDE_CODEC)
+    parent = lineage.merge_deltas([create_coordinates(0, codec=WIDE_CODEC)], folds=True)
+    merged = lineage.merge_deltas([create_coordinates(1, codec=WIDE_CODEC)], folds=True)
+    assert merged.step[:10] == b"PMOESTEP\3\0"
+    steps = merged.step, b"PMOESTEP\2" + merged.step[9:]
+    current, released = (
+        lineage.packages.append_step(0, parent.package, step, merged.digest) for step in steps
+    )
+    assert current == merged.package and len(released) < 0.55 * len(current)
+
+
+def test_folds_reach_full_rank_in_a_bounded_package_and_keep_an_early_contribution():
     lineage, single = Lineage(WIDE_CODEC), np.zeros((256, 32), np.float32)
     single[0] = 0.005
     lineage.merge_deltas([{"weight": Coordinates(single)}], folds=True)
@@ -200,9 +220,9 @@ def test_folds_reach_full_rank_in_under_two_bytes_a_weight_and_keep_an_early_con
         sizes.append(len(lineage.merge_deltas([delta], folds=True).package) / lineage.initial.size)
         assert lineage.measure_lost_share() < MAX_FOLDED_LOST_SHARE
     change = (lineage.weights - lineage.initial).reshape(256, 256)
-    assert max(sizes[:40]) < 1.4 and max(sizes) < 1.6
+    assert max(sizes) < 2.35
     assert np.linalg.matrix_rank(change, tol=0.01) > 240
-    assert measure_error(change[0], first_row) < 0.05
+    assert measure_error(change[0], first_row) < 0.001
 
 
 def test_generated_initial_rows_have_the_digest_of_the_dense_ones():
@@ -276,7 +296,7 @@ def test_a_corrupt_package_is_refused_or_has_the_same_weights(merged_lineage, of
 def test_the_first_fold_halves_an_unseeded_package_and_rounds_only_its_matrices():
     lineage = Lineage(CODEC, is_seeded=False)
     merged = lineage.merge_deltas([create_coordinates(0)], folds=True)
-    assert len(merged.package) < 2.1 * lineage.initial.size and len(merged.step) < 1.05 * LENGTH + 700
+    assert len(merged.package) < 2.1 * lineage.initial.size and len(merged.step) < 2.05 * LENGTH + 700
     assert lineage.measure_lost_share() < 0.006
     for name in ("omitted", "variance"):
         elements = CODEC.layout.slices[name]

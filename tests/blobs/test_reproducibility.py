@@ -13,11 +13,11 @@ from blake3 import blake3
 
 from peermoe.blobs import package
 from peermoe.blobs.coordinates import Contribution
-from peermoe.blobs.snapshot import Increment
+from peermoe.blobs.snapshot import COARSE_ENCODING, FINE_ENCODING, Increment
 from tests.blobs.deltas import CODEC, Lineage
 from tests.formats.test_released_lowrank import replay_lineage
 
-MERGE_DIGEST, RELEASE_0_3_DIGEST = "320fb95dff32", "f3c412bc8c92"
+MERGE_DIGEST, RELEASE_0_5_DIGEST, RELEASE_0_3_DIGEST = "65574ad795ba", "320fb95dff32", "f3c412bc8c92"
 
 
 class ReleasedIncrement(msgspec.Struct, array_like=True):
@@ -55,7 +55,21 @@ def compute_merge_digest():
 
 def test_packages_steps_and_remainders_are_the_same_in_every_release(monkeypatch):
     assert compute_merge_digest() == MERGE_DIGEST
-    monkeypatch.setattr(package, "Increment", lambda *fields, allows_any_width: ReleasedIncrement(*fields))
+    extract_step = package.PackageCodec._extract_step
+
+    def extract_released_step(codec, expert, state, total, remainders, folds):
+        encoding = FINE_ENCODING if folds and state.coordinates.edges else COARSE_ENCODING
+        monkeypatch.setattr(package, "_LAYER_ENCODING", encoding)
+        return extract_step(codec, expert, state, total, remainders, folds)
+
+    def create_increment(flattened, folded, dense):
+        return Increment(flattened, folded, dense, bool(folded) and not flattened.edges)
+
+    monkeypatch.setattr(package.PackageCodec, "_extract_step", extract_released_step)
+    monkeypatch.setattr(package, "_STEP_FORMAT_VERSION", 2)
+    monkeypatch.setattr(package, "Increment", create_increment)
+    assert compute_merge_digest() == RELEASE_0_5_DIGEST
+    monkeypatch.setattr(package, "Increment", ReleasedIncrement)
     assert compute_merge_digest() == RELEASE_0_3_DIGEST
 
 

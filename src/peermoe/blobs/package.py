@@ -27,7 +27,7 @@ from peermoe.blobs.sections import (
     read_format,
 )
 from peermoe.blobs.sections import read_weights_digest as read_weights_digest
-from peermoe.blobs.snapshot import COARSE_ENCODING, FINE_ENCODING, Increment, Snapshot, SnapshotCodec
+from peermoe.blobs.snapshot import FINE_ENCODING, Increment, Snapshot, SnapshotCodec
 from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 from peermoe.blobs.weights_digest import InitialTensors as InitialTensors
@@ -38,6 +38,10 @@ from peermoe.model.protocol import Vector
 
 _STEP_MAGIC: Final = b"PMOESTEP"
 _FORMAT_VERSION, _RELEASED_FORMAT_VERSION = 2, 1
+# A step of `_FORMAT_VERSION` has the same fields, but can flatten a snapshot to fewer than 16 bits.
+_STEP_FORMAT_VERSION = 3
+# The rounding error of folded coordinates is on a basis that no later merge uses.
+_LAYER_ENCODING = FINE_ENCODING
 # Writing a smaller part again costs less than a file of its own.
 _MIN_SHARED_BYTES: Final = 128 << 10
 
@@ -80,7 +84,7 @@ _INITIAL_PACKAGE: Final = _Package(_State("", 0, NO_BLOCKS, NO_BLOCKS), memoryvi
 def keeps_snapshot(step: Buffer) -> bool:
     """Return whether `step` changes only the coordinates, so that the next one applies to its parent too."""
     return (
-        _has_header(step, _STEP_MAGIC) and decode_message(_Step, step, PACKAGE_HEADER.size).increment.is_empty
+        bool(_read_step_version(step)) and decode_message(_Step, step, PACKAGE_HEADER.size).increment.is_empty
     )
 
 
@@ -143,14 +147,16 @@ class PackageCodec:
             return MergedVersion(weights, weights, digest, dense_step, self.codec.encode_remainder(total))
         contents = self._read_package(expert, parent)
         step = self._extract_step(expert, contents.state, total, remainders, folds)
-        contents = self._apply_step(expert, contents, step)
+        contents = self._apply_step(expert, contents, step, _STEP_FORMAT_VERSION)
         if needs_weights or contents.snapshot:
             digest = compute_digest(weights := self._build_weights(expert, contents, initial))
         else:
             digest, weights = self._compute_seeded_digest(expert, contents.state, initial), memoryview(b"")
         package = _pack_blob(PACKAGE_MAGIC, digest, contents)
         # Without a snapshot, a package is no larger than a step, and needs no parent.
-        step_blob = _pack_blob(_STEP_MAGIC, digest, step) if contents.snapshot else package
+        step_blob = (
+            _pack_blob(_STEP_MAGIC, digest, step, _STEP_FORMAT_VERSION) if contents.snapshot else package
+        )
         return MergedVersion(package, weights, digest, step_blob, self.codec.encode_remainder(total))
 
     @use_default_float_environment()
@@ -158,10 +164,10 @@ class PackageCodec:
         """Return the package of the step's version, whose weights have `digest`."""
         if _has_header(step, PACKAGE_MAGIC):
             return step
-        if _has_header(step, _STEP_MAGIC):
+        if version := _read_step_version(step):
             parent = self._read_package(expert, package)
             decoded = decode_message(_Step, step, PACKAGE_HEADER.size)
-            return _pack_blob(PACKAGE_MAGIC, digest, self._apply_step(expert, parent, decoded))
+            return _pack_blob(PACKAGE_MAGIC, digest, self._apply_step(expert, parent, decoded, version))
         if read_format(step, self.codec.layout.element_count) != FACTORED_SECTIONS:
             return self._add_to_weights(package, step)
         is_initial = _has_header(package, PACKAGE_MAGIC) and _unpack_package(package) == _INITIAL_PACKAGE
@@ -267,10 +273,8 @@ class PackageCodec:
             # With int8, the error would reach a tenth of one merge after 25 merges in one direction.
             coordinates = encode_blocks(FINE_ENCODING, total.coordinates[generation].astype(np.float32))
             total.add_coordinates(generation, coordinates.decode_vector(length), -1.0)
-        # Their rounding error is dropped, so int8 suffices only for a single merge's coordinates.
-        layer_encoding = FINE_ENCODING if folds and state.coordinates.edges else COARSE_ENCODING
         folded = tuple(
-            (other, encode_blocks(layer_encoding, total.coordinates.pop(other).astype(np.float32)))
+            (other, encode_blocks(_LAYER_ENCODING, total.coordinates.pop(other).astype(np.float32)))
             for other in sorted(total.coordinates.keys() - {generation})
         )
         flattened = NO_BLOCKS
@@ -288,16 +292,19 @@ class PackageCodec:
         state.buffers.add_values(total.exact)
         buffers, total.exact = encode_blocks(FLOAT32, total.exact), np.zeros_like(total.exact)
         folded = tuple(layer for layer in folded if layer[1].edges)
-        increment = Increment(flattened, folded, dense, allows_any_width=bool(folded) and not flattened.edges)
+        increment = Increment(flattened, folded, dense)
         return _Step(_State("", generation, coordinates, buffers), state.snapshot_digest, increment)
 
-    def _apply_step(self, expert: int, parent: _Package, step: _Step) -> _Package:
+    def _apply_step(self, expert: int, parent: _Package, step: _Step, version: int) -> _Package:
         if (digest := parent.state.snapshot_digest) != step.parent_snapshot_digest:
             raise ValueError(f"the step needs the snapshot {step.parent_snapshot_digest!r}")
         if step.increment.is_empty:
             return _Package(msgspec.structs.replace(step.state, snapshot_digest=digest), parent.snapshot)
         snapshots = SnapshotCodec(self.codec, self._get_seed(expert))
-        return _attach_snapshot(step.state, snapshots.add_increment(_unpack_snapshot(parent), step.increment))
+        snapshot = snapshots.add_increment(
+            _unpack_snapshot(parent), step.increment, version == _FORMAT_VERSION
+        )
+        return _attach_snapshot(step.state, snapshot)
 
     def _build_weights(
         self, expert: int, contents: _Package, initial: InitialTensors | None = None
@@ -345,16 +352,23 @@ class PackageCodec:
         return tensors
 
 
-def _has_header(blob: Buffer, magic: bytes) -> bool:
-    return blob[: len(magic) + 2] == magic + _FORMAT_VERSION.to_bytes(2, "little")
+def _has_header(blob: Buffer, magic: bytes, version: int = _FORMAT_VERSION) -> bool:
+    return blob[: len(magic) + 2] == magic + version.to_bytes(2, "little")
+
+
+def _read_step_version(blob: Buffer) -> int | None:
+    versions = _STEP_FORMAT_VERSION, _FORMAT_VERSION
+    return next((version for version in versions if _has_header(blob, _STEP_MAGIC, version)), None)
 
 
 def _get_address(buffer: Buffer) -> int:
     return np.frombuffer(buffer, np.uint8).ctypes.data
 
 
-def _pack_blob(magic: bytes, digest: str, message: _Package | _Step) -> memoryview:
-    return encode_message(PACKAGE_HEADER.pack(magic, _FORMAT_VERSION, bytes.fromhex(digest)), message)
+def _pack_blob(
+    magic: bytes, digest: str, message: _Package | _Step, version: int = _FORMAT_VERSION
+) -> memoryview:
+    return encode_message(PACKAGE_HEADER.pack(magic, version, bytes.fromhex(digest)), message)
 
 
 def _unpack_package(package: Buffer) -> _Package:

@@ -17,8 +17,8 @@ from peermoe.model.protocol import Vector
 COARSE_ENCODING, FINE_ENCODING = ENCODINGS["int8"], ENCODINGS["int16"]
 # Folded coordinates are flattened once they exceed this many bytes for each weight.
 _MAX_FOLDED_BYTES: Final = 0.3
-# Up to this ratio of the flattened values to the new ones, int8 loses about 2.5% of the new ones' norm.
-# Each further bit doubles the ratio.
+# For the steps of releases before 0.6.0. Up to this ratio of the flattened values to the new ones, int8 loses
+# about 2.5% of the new ones' norm. Each further bit doubles the ratio.
 _MAX_COARSE_RATIO: Final = 4
 
 # Coordinates on the bases of a generation.
@@ -43,7 +43,7 @@ class Increment(msgspec.Struct, frozen=True, array_like=True):
     flattened: Blocks
     folded: tuple[Layer, ...]
     dense: Blocks
-    # Absent in the steps of release 0.3.0, whose flattening chooses between int8 and int16.
+    # Set by releases 0.4.0 and 0.5.0. The steps of 0.3.0 choose between int8 and int16.
     allows_any_width: bool = False
 
     @property
@@ -66,19 +66,22 @@ class SnapshotCodec:
         self._add_layers((*snapshot.folded, current), vector)
         snapshot.dense.add_values(vector)
 
-    def add_increment(self, snapshot: Snapshot, increment: Increment) -> Snapshot:
+    def add_increment(self, snapshot: Snapshot, increment: Increment, is_released: bool) -> Snapshot:
+        """A flattening keeps 16 bits, unless the step `is_released` before 0.6.0."""
         folded, dense = snapshot.folded + increment.folded, self._add_blocks(snapshot.dense, increment.dense)
         snapshot = msgspec.structs.replace(snapshot, folded=folded, dense=dense)
         # Beside the folded changes, a large base would more than double the size of every package.
         flattens_base = bool(increment.folded) and len(snapshot.base) > self._element_count
         is_large = sum(len(blocks.values) for _, blocks in folded) > _MAX_FOLDED_BYTES * self._element_count
         if flattens_base or is_large or increment.flattened.edges:
-            return self._flatten_snapshot(snapshot, increment, flattens_base)
+            return self._flatten_snapshot(snapshot, increment, flattens_base, is_released)
         return snapshot
 
-    def _flatten_snapshot(self, snapshot: Snapshot, increment: Increment, flattens_base: bool) -> Snapshot:
+    def _flatten_snapshot(
+        self, snapshot: Snapshot, increment: Increment, flattens_base: bool, is_released: bool
+    ) -> Snapshot:
         self._add_layers(snapshot.folded, values := np.zeros(self._element_count, np.float32))
-        max_coarse_peak_sum = _MAX_COARSE_RATIO * _sum_block_peaks(values)
+        max_coarse_peak_sum = _MAX_COARSE_RATIO * _sum_block_peaks(values) if is_released else 0.0
         if flattens_base:
             self._write_base(snapshot, base := np.empty_like(values))
             values += self._layout.extract_matrices(base)
@@ -86,12 +89,12 @@ class SnapshotCodec:
             snapshot = Snapshot(False, flattened=snapshot.flattened, dense=dense)
         for blocks in (snapshot.flattened, increment.flattened):
             blocks.add_values(values)
-        peak_sum = _sum_block_peaks(values)
-        # Pretrained weights keep 16 bits until the changes have had time to grow.
-        is_narrowed = increment.allows_any_width and not flattens_base
-        candidates = SNAPSHOT_ENCODINGS if is_narrowed else (COARSE_ENCODING,)
-        fitting = (item for item in candidates if peak_sum <= max_coarse_peak_sum * 2 ** (item.bits - 8))
-        encoding = next(fitting, FINE_ENCODING)
+        encoding = FINE_ENCODING
+        if is_released:
+            peak_sum, is_narrowed = _sum_block_peaks(values), increment.allows_any_width and not flattens_base
+            candidates = SNAPSHOT_ENCODINGS if is_narrowed else (COARSE_ENCODING,)
+            fitting = (item for item in candidates if peak_sum <= max_coarse_peak_sum * 2 ** (item.bits - 8))
+            encoding = next(fitting, FINE_ENCODING)
         return msgspec.structs.replace(snapshot, flattened=encode_blocks(encoding, values), folded=())
 
     def _write_base(self, snapshot: Snapshot, vector: Vector) -> None:
