@@ -6,7 +6,6 @@ from peermoe.clinic.local_spec import create_current_spec
 from peermoe.config import NoteFormat
 from peermoe.errors import InputError
 from peermoe.ledger.models import compute_model_id, describe_model, prune_models, set_model
-from peermoe.text import Vocabulary
 from tests.clinic.test_local_spec import GLUCOSE, create_config, create_genesis, replace_model
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
@@ -27,13 +26,3 @@ def test_clinic_with_the_unit_of_an_undone_column_loads_the_restored_model():
         spec = create_current_spec(config, restored)
     with expect_known_bug():
         assert spec == founded.model
-
-
-@mark_known_bug("A rollback can turn off a filter that a model change turned on")
-def test_filter_stays_on_after_a_rollback_to_a_founding_model_without_one():
-    founded = create_genesis(vocabulary=Vocabulary(is_closed=False))
-    filtered = replace_model(founded, create_genesis(vocabulary=Vocabulary()).model)
-    assert create_current_spec(create_config(), filtered).vocabulary.is_closed
-    spec = create_current_spec(create_config(), undo_change(founded, filtered))
-    with expect_known_bug():
-        assert spec.vocabulary.is_closed

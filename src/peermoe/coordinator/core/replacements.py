@@ -11,7 +11,7 @@ import msgspec
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.releases import append_release
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
 from peermoe.ledger import models
 from peermoe.ledger.records import ModelDescription, ModelReplaced, VersionRolledBack
 from peermoe.ledger.releases import ReleasedLineage, ReleasedVersion
@@ -95,10 +95,16 @@ def record_replacement(context: Context, model: ModelDescription, release: str |
 
 
 def find_other_model(state: LedgerState, release: str) -> ModelDescription | None:
-    """Return the release's model, unless that is the current one."""
+    """Return the release's model, unless that is the current one. Refuse one that turns the filter off."""
     model_id = state.releases.get_release(release).model_id
     is_current = model_id == models.compute_model_id(state.genesis)
-    return None if is_current else models.find_model(state.genesis, model_id)
+    model = None if is_current else models.find_model(state.genesis, model_id)
+    try:
+        conversion.check_filter(state.genesis.model, model.spec if model else state.genesis.model)
+    except InputError as error:
+        message = f"release {release!r} has no name filter, and {error}; `peermoe promote` can still serve it"
+        raise RefusalError("bad_request", message) from None
+    return model
 
 
 def substitute_seeded_versions(
