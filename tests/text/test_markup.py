@@ -59,6 +59,14 @@ def test_plain_text_with_the_same_characters_is_kept(text):
         "<div style='visibility:hidden'>no <b style='visibility:visible'>seizure</b></div>",
         "<div style='display:none'><b style='display:block'>no</b></div>seizure",
         "<S>seizure</S> <O></O>",
+        "<div style='font-size:0'>no<font size=3>seizure</font></div>",
+        "<div style='font-size:0'>no<table><tr><td>seizure</td></tr></table></div>",
+        "<div style='color:transparent'>no <font color=red>seizure</font></div>",
+        "<p style='color:transparent;text-shadow:0 0 0 black'>seizure</p>",
+        "<style>p{opacity:0;animation:a 1s forwards} @keyframes a{to{opacity:1}}</style><p>seizure</p>",
+        "<style>.a{visibility:hidden}</style><p class=a>seizure</p><script>reveal()</script>",
+        "<style>body{display:none}</style><body>seizure</body>",
+        "<p hidden style='display:block'>seizure</p>",
     ],
 )
 def test_conditional_or_overridden_hiding_keeps_text(text):

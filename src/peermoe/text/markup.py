@@ -72,7 +72,6 @@ class _TextExtractor(HTMLParser):
     def _compute_hiding_properties(self, tag: str, attributes: dict[str, str]) -> frozenset[str]:
         if (
             tag in _HIDDEN_TAGS
-            or "hidden" in attributes
             or (tag == "option" and "selected" not in attributes)
             # The narrative of a CDA document.
             or attributes.get("revised") == "delete"

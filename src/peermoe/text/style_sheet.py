@@ -17,6 +17,22 @@ _HIDING_VALUES: Final = {
 _ALIASES: Final = {"font": "font-size", "text-decoration-line": "text-decoration"}
 # A child element can reset only these.
 _INHERITED_PROPERTIES: Final = frozenset(("color", "font-size", "visibility"))
+# An animation or a script can reveal a text, and a shadow or a background can draw a transparent one.
+_REVEALING_PATTERNS: Final = {
+    re.compile(r"animation[\w-]*+\s*+:|<script|\sonload\s*+="): {
+        "color",
+        "font-size",
+        "opacity",
+        "visibility",
+    },
+    re.compile(r"(?:text-shadow|background-clip|text-stroke|text-fill-color)[\w-]*+\s*+:"): {"color"},
+}
+# These elements do not inherit the property, or have an attribute that sets it.
+_RESET_PROPERTIES: Final = {
+    **dict.fromkeys(("button", "input", "select", "table", "textarea"), ("color", "font-size")),
+    "a": ("color",),
+}
+_FONT_ATTRIBUTES: Final = {"color": "color", "size": "font-size"}
 _SHEET_PATTERN: Final = re.compile(r"<style([^<>]*+)>((?:<!--|[^<])*+)")
 _COMMENT_PATTERN: Final = re.compile(r"/\*[^*]*+\*/|<!--|-->")
 _BRACE_PATTERN: Final = re.compile(r"([{}])")
@@ -42,7 +58,14 @@ class StyleSheet:
     def __init__(self, document: str) -> None:
         # The properties by selector. A rule for a bare tag name yields to a hiding one, unlike other rules.
         self._hiding, self._defaults, self._overrides = (defaultdict[str, set[str]](set) for _ in range(3))
-        for attributes, sheet in _SHEET_PATTERN.findall(document.lower()):
+        document = document.lower()
+        self._uncertain_properties = {
+            name
+            for pattern, names in _REVEALING_PATTERNS.items()
+            if pattern.search(document)
+            for name in names
+        }
+        for attributes, sheet in _SHEET_PATTERN.findall(document):
             # Inside an at-rule such as `@media print`, the depth exceeds 1.
             depth, selectors = int(bool(_CONDITIONAL_MEDIA_PATTERN.search(attributes))), ""
             parts = _BRACE_PATTERN.split(_COMMENT_PATTERN.sub("", sheet))
@@ -68,9 +91,20 @@ class StyleSheet:
     ) -> frozenset[str]:
         names = [f".{name}" for name in attributes.get("class", "").split()] + [f"#{attributes.get('id')}"]
         selectors = ["*", tag, *names, *(tag + name for name in names)]
-        properties = dict.fromkeys(parent_properties, True)
+        properties = dict.fromkeys(parent_properties, True) | dict.fromkeys(
+            _RESET_PROPERTIES.get(tag, ()), False
+        )
+        if tag == "font":
+            properties |= {name: False for key, name in _FONT_ATTRIBUTES.items() if key in attributes}
+        properties["display"] = "hidden" in attributes
         for rules, is_hiding in ((self._defaults, False), (self._hiding, True), (self._overrides, False)):
             properties |= {name: is_hiding for selector in selectors for name in rules.get(selector, ())}
         properties |= _parse_declarations(attributes.get("style", ""))
         hiding = {name for name, is_hiding in properties.items() if is_hiding}
+        # No document is meant to stay empty.
+        hiding -= (
+            _HIDING_VALUES.keys() - {"text-decoration"}
+            if tag in ("body", "html")
+            else self._uncertain_properties
+        )
         return (parent_properties - _INHERITED_PROPERTIES) | hiding
