@@ -19,6 +19,15 @@ def is_doubtful(statement):
         *("Vitals reviewed", "Vitals obtained", "Initial vitals charted", "BP rechecked", "Blood drawn"),
         *("Blood cultures sent", "Pulse ox applied", "Heart monitor attached", "Allergy alert band applied"),
         *("Hx heart failure", "History of heart problems", "No response to Tylenol", "Pain wakes her"),
+        *("blood pressure normal", "needs blood pressure check", "hx of high blood pressure", "sat down"),
+        *(
+            "heart rate regular",
+            "good air entry",
+            "fell 1 hr ago",
+            "alert, not confused",
+            "c/o low back pain",
+        ),
+        *("talking, not eating", "not answering phone", "SpO2 normal"),
     ],
 )
 def test_routine_remark_is_harmless(statement):
@@ -32,6 +41,10 @@ def test_routine_remark_is_harmless(statement):
         *("in PEA", "needs bagging", "chest compressions started", "no response to narcan", "heart failure"),
         *("BP not obtained", "no pulse noted", "no breathing noted", "Vitals unstable", "hx heart stopped"),
         *("pulse noted weak", "breathing noted to be shallow", "repeat BP unobtainable"),
+        *("blood pressure noted very low", "low blood pressure", "heart rate very slow", "poor chest rise"),
+        *("oxygen level very low", "O2 dropping", "SpO2 very low", "GCS falling", "code blue called"),
+        *("was breathing, now not", "was talking but now is not", "awake earlier. Now not"),
+        *("slumped over and silent", "not coming round"),
     ],
 )
 def test_possible_emergency_is_doubtful(statement):
@@ -39,7 +52,7 @@ def test_possible_emergency_is_doubtful(statement):
 
 
 @mark_known_bug("An indirect wording of an emergency can get a mild label")
-@pytest.mark.parametrize("statement", ["was breathing, now not", "slumped over and silent"])
+@pytest.mark.parametrize("statement", ["dropped like a stone", "face down in the bath"])
 def test_indirect_emergency_is_doubtful(statement):
     is_detected = is_doubtful(statement)
     with expect_known_bug():

@@ -28,22 +28,35 @@ _STATES: Final = parse_tokens(
     chokes collapse collapsed collapsing compressions cyanosed drowned drowsy dusky dying exsanguinating
     flaccid flatline flatlined floppy foaming frothing gasp gasped gasps grunting gurgling gushing
     haemorrhaging hanged lifeless loc motionless mottled nonresponsive resuscitated resuscitation
-    semiconscious shocked smothered somnolent spurting stupor stuporous suffocated suffocating thready
-    unconsciousness unresponsiveness"""
+    semiconscious shocked smothered slumped slumping somnolent spurting stupor stuporous suffocated
+    suffocating thready unconsciousness unresponsiveness crumpled inert insensible keeled moribund periarrest
+    resus revive revived reviving stuporose unmoving unwakeable unwakable waxen"""
 )
 # So can these, which are everyday words too: `blue bead`, `closing the door`.
 _EVERYDAY_STATES: Final = parse_tokens("blue closing dead gray grey hanging limp purple")
 # Only the absence of one of these matters.
-_ABILITIES: Final = parse_tokens("air life move moves moving speak speaking swallow swallowing talk talking")
+_ABILITIES: Final = parse_tokens(
+    "air answering life move moves moving speak speaking stir stirring swallow swallowing talk talking"
+)
 _ABILITY_OBJECTS: Final = BODY_PARTS | parse_tokens(
-    "bowels english fingers it left pills right thumb toe toes"
+    "bowels english fingers it left phone pills right thumb toe toes"
 )
 _ABILITY_PAIRS: Final = frozenset(
-    b"blood pressure,cardiac output,chest rise,open eyes,opening eyes,making sense".split(b",")
+    b"open eyes,opening eyes,making sense,coming round,come round,came round".split(b",")
+)
+_FUNCTION_PAIRS: Final = frozenset(b"blood pressure,cardiac output,chest rise,air entry".split(b","))
+# These have other meanings, or no harmless list of attributes. Only a deviation or an absence matters.
+_OXYGEN_PREFIXES: Final = parse_tokens("o sao spo")
+_MEASUREMENTS: Final = _OXYGEN_PREFIXES | parse_tokens(
+    "bgl gcs glucose hr oxygen pressures rr sat sbp sugar sugars systolic"
+)
+_DEVIATION_PATTERN: Final = re.compile(
+    rb"(?:bottom|crash|declin|desat|drop|fall|plummet|plung|sink|tank)(?:e?s|e|p?ed|p?ing)?|critical(?:ly)?"
+    rb"|dangerous(?:ly)?|fell|low|poor|slow|un[a-z]{4,}able"
 )
 _STATE_PAIRS: Final = frozenset(
     b"air hunger,for air,passed out,passing out,knocked out,out cold,eyes rolled,eyes rolling".split(b",")
-) | {b"in pea"}
+) | frozenset(b"in pea,code blue,crash call,death rattle,in extremis,fixed pupils".split(b","))
 # Here the subject's word is part of another noun.
 _COMPOUNDS: Final = frozenset(
     b"allergy alert,medic alert,medical alert,fall alert,alert band,alert bracelet,bp cuff".split(b",")
@@ -62,7 +75,7 @@ _BLOOD_COMPOUNDS: Final = parse_tokens(
 _PARTICLES: Final = parse_tokens(
     "around color colour fast himself herself off over quickly rapidly shut tinge"
 )
-_PAIR_ENDINGS: Final = frozenset(pair.split()[1] for pair in _ABILITY_PAIRS | _STATE_PAIRS)
+_PAIR_ENDINGS: Final = frozenset(pair.split()[1] for pair in _ABILITY_PAIRS | _FUNCTION_PAIRS | _STATE_PAIRS)
 SUBJECT_WORDS: Final = _FUNCTIONS | _SITES | _STATES | _EVERYDAY_STATES | _ABILITIES | _PAIR_ENDINGS
 # A subject with a negating prefix or suffix.
 _DERIVED_PATTERN: Final = re.compile(
@@ -83,7 +96,7 @@ _PROCEDURE_WORDS: Final = parse_tokens(
     done drawn entered examined follows initial logged measured monitor monitored monitoring noted obtained
     ordered ox oximeter oximetry pending probe reassessed rechecked recorded repeat repeated requested
     reviewed routine sample samples sent triage updated verified"""
-)
+) | parse_tokens("level levels rate reading readings")
 _HARMLESS_WORDS: Final = BODY_PARTS | parse_tokens(
     """acute adequate all appropriate appropriately assessed bad bilateral bilaterally bit bitten bounding
     brisk burn chapped check checked clear comfortable comfortably commands controlled cough coughing count
@@ -91,7 +104,7 @@ _HARMLESS_WORDS: Final = BODY_PARTS | parse_tokens(
     fully glucose good gum gums high history hurt hurts hx independently infection intact interactive
     irritation itchy laceration limits maintained maintaining medication medications meds midline mild minimal
     minor moist murmur nonlabored normal normally ok okay open orientated oriented own pain painful palpable
-    patent pedal peripheral pink playful present protected radial rate rectal red regular results room scant
+    patent pedal peripheral pink playful present protected radial rectal red regular results room scant
     scratchy slight smoker sore sounds speaking spontaneous spontaneously stable steady strep strong sugar
     sugars swab symptoms taken talking test tests thinner thinners tickle tinged tract ulcer unlabored
     unlaboured unremarkable upper vaginal warm well within wnl work x y yes"""
@@ -116,9 +129,15 @@ _BOUNDARY_WORDS: Final = ADJUNCT_WORDS - _LINKING_WORDS | parse_tokens(
     complains denied denies endorses f female from he here m male o or p patient plus presenting presents pt
     reports says she states then they w when while who yo"""
 )
+_ELLIPSIS_CUES: Final = parse_tokens(
+    "can't cannot cant ceased gone isn't isnt longer lost not nothing stopped won't wont"
+)
+_FILLER_WORDS: Final = (ADJUNCT_WORDS | _LINKING_WORDS | {b"he", b"she", b"no"}) | parse_tokens(
+    "and anymore before but first initially just more moment pt suddenly then they"
+)
 _MAX_DISTANCE: Final = 5
 _IS_SUBJECT: Final = WordCache[bytes, bool](
-    lambda token: token in SUBJECT_WORDS or bool(_DERIVED_PATTERN.fullmatch(token))
+    lambda token: token in SUBJECT_WORDS or token in _MEASUREMENTS or bool(_DERIVED_PATTERN.fullmatch(token))
 )
 
 
@@ -166,6 +185,34 @@ def _find_loss(tokens: Sequence[bytes], index: int, step: int) -> list[int]:
     return []
 
 
+def _find_elliptic_loss(tokens: Sequence[bytes], index: int) -> list[int]:
+    """Return the index of a denial that has no object, and so refers back: `was breathing, now not`."""
+    for position in range(index + 1, index + 2 * _MAX_DISTANCE):
+        if (token := tokens[position]) == b"." == tokens[position + 1]:
+            break
+        if token in _ELLIPSIS_CUES:
+            return (
+                [position]
+                if _FILLER_WORDS.issuperset(tokens[i] for i in _walk_clause(tokens, position, 1))
+                else []
+            )
+        if is_word(token) and token not in _FILLER_WORDS and token not in _HARMLESS_WORDS:
+            break
+    return []
+
+
+def _find_deviation(tokens: Sequence[bytes], polarities: bytearray, index: int) -> list[int]:
+    """Return the indices of a statement such as `oxygen level very low`."""
+    # `O2` has two tokens.
+    if (is_oxygen := tokens[index] in _OXYGEN_PREFIXES) and tokens[index + 1] != b"2":
+        return []
+    for step in (-1, 1):
+        side = _list_attributes(tokens, index + (is_oxygen and step > 0), step)
+        if side and polarities[side[-1]] != NEGATED and _DEVIATION_PATTERN.fullmatch(tokens[side[-1]]):
+            return sorted([index, *side])
+    return []
+
+
 def _has_denied_problem(tokens: Sequence[bytes], polarities: bytearray, index: int) -> bool:
     """Whether the negation of the subject at `index` covers a problem too: `denies shortness of breath`."""
     for step in (-1, 1):
@@ -209,16 +256,25 @@ def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: 
     pair = b" ".join(tokens[index - 1 : index + 1])
     if pair in _STATE_PAIRS:
         return [] if is_negated else [index - 1, index]
-    is_ability = token in _ABILITIES or pair in _ABILITY_PAIRS
-    if (token in _PAIR_ENDINGS and not is_ability) or _has_other_meaning(token, tokens[index + 1]):
+    if token in _MEASUREMENTS and (
+        (found := _find_deviation(tokens, polarities, index)) or token not in _FUNCTIONS
+    ):
+        return found
+    is_ability, is_pair = token in _ABILITIES or pair in _ABILITY_PAIRS, pair in _FUNCTION_PAIRS
+    is_function = is_pair or token in _FUNCTIONS
+    if (
+        token in _PAIR_ENDINGS and not (is_ability or is_pair or token in _EVERYDAY_STATES)
+    ) or _has_other_meaning(token, tokens[index + 1]):
         return []
     if _has_harmless_context(tokens, index):
         return []
-    if tokens[index + 1][:1].isdigit() or (is_negated and not (is_ability or token in _FUNCTIONS)):
+    if tokens[index + 1][:1].isdigit() or (is_negated and not (is_ability or is_function)):
         return []
     if is_negated and _has_denied_problem(tokens, polarities, index):
         return []
     parts = [side for step in (-1, 1) if (side := _find_loss(tokens, index, step))]
+    if not parts and (is_ability or is_function) and (loss := _find_elliptic_loss(tokens, index)):
+        parts.append(loss)
     if is_ability:
         # Only a limb is affected in `unable to move left arm`.
         has_object = not _ABILITY_OBJECTS.isdisjoint(tokens[i] for i in _walk_clause(tokens, index, 1))
@@ -226,7 +282,10 @@ def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: 
     elif token in _STATES or token not in SUBJECT_WORDS:
         return [index]
     else:
-        sides = [_list_attributes(tokens, index, step) for step in (-1, 1)]
+        sides = [_list_attributes(tokens, index - is_pair, -1), _list_attributes(tokens, index, 1)]
+        # Any verb may precede a pair: `needs blood pressure check`.
+        if is_pair and sides[0] and not _DEVIATION_PATTERN.fullmatch(tokens[sides[0][-1]]):
+            sides[0] = []
         # `shortness of breath` is complete, whatever follows it.
         sides = [side for side in sides if side and tokens[side[-1]] in _PROBLEMS][:1] or sides
         parts += [
@@ -234,8 +293,8 @@ def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: 
         ]
         if _REACTION_PATTERN.match(token):
             parts += [side for side in sides if side and tokens[side[-1]] in _STIMULI]
-        is_harmless = (token in _FUNCTIONS or token in _SITES) and not (is_negated or parts)
-    return [] if is_harmless else sorted({index}.union(*parts))
+        is_harmless = (is_function or token in _SITES) and not (is_negated or parts)
+    return [] if is_harmless else sorted({index - is_pair, index}.union(*parts))
 
 
 def is_denied_function(tokens: Sequence[bytes], polarities: bytearray, indices: Sequence[int]) -> bool:
