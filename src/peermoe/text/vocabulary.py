@@ -19,6 +19,7 @@ NAME_FILE: Final = VOCABULARY_FILE.with_name("names.txt")
 GIVEN_NAME_FILE: Final = VOCABULARY_FILE.with_name("given_names.txt")
 _CLINICAL_FILE: Final = VOCABULARY_FILE.with_name("clinical.txt")
 _CONTEXT_SECTIONS: Final = ("Anatomy", "Care and course", "People and time")
+_HISTORY_WORDS: Final = ("hx", "known", "pmh", "previous", "prior", "resolved", "usual")
 # Any English text has these words, so they say nothing about its topic.
 FUNCTION_WORDS: Final = frozenset(
     """a about after all am an and any are as at back be been before but by can could did do does for from get
@@ -104,17 +105,26 @@ def find_word_kind(folded_word: str) -> WordKind | None:
 
 
 @functools.cache
-def _read_context_words() -> frozenset[str]:
+def _read_sections(titles: tuple[str, ...]) -> frozenset[str]:
     sections = re.split(r"^# (.+)$", _CLINICAL_FILE.read_text("utf-8"), flags=re.M)
-    texts = (
-        text for title, text in zip(sections[1::2], sections[2::2], strict=True) if title in _CONTEXT_SECTIONS
-    )
+    texts = (text for title, text in zip(sections[1::2], sections[2::2], strict=True) if title in titles)
     return frozenset(" ".join(texts).split())
 
 
 def is_context_word(folded_word: str) -> bool:
     """Whether a word says where, when, how or to whom something happened, and so names no finding."""
-    return folded_word in _read_context_words() or folded_word.endswith(("ally", "rly", "ously", "tly"))
+    return folded_word in _read_sections(_CONTEXT_SECTIONS) or folded_word.endswith(
+        ("ally", "rly", "ously", "tly")
+    )
+
+
+def is_complaint_word(folded_word: str) -> bool:
+    return folded_word in _read_sections(("Complaints, findings and diagnoses",))
+
+
+def is_qualifier_word(folded_word: str) -> bool:
+    """Whether a finding beside it is no new complaint: `known epilepsy`, `tender on palpation`."""
+    return folded_word in _HISTORY_WORDS or folded_word in _read_sections(("Care and course",))
 
 
 def is_possible_finding(folded_word: str) -> bool:

@@ -34,7 +34,7 @@ def train_network(clinics, revision):
 
 @pytest.fixture(scope="module")
 def network(clinics):
-    return train_network(clinics, revision=2)
+    return train_network(clinics, revision=3)
 
 
 def list_mild_findings(network, findings):
@@ -57,13 +57,52 @@ def test_network_without_the_filter_tells_trained_input_from_collisions(clinics,
     assert network.answer_texts("0", [f"45 yo M c/o {text}" for text in trained]).ignored == {}
 
 
-@mark_known_bug("A harmless remark can make an urgent note mild")
-@pytest.mark.parametrize("remark", ["Alert and oriented x3.", "lives alone. took ibuprofen. hx HTN. " * 8])
-def test_harmless_remark_keeps_urgent_labels(clinics, network, remark):
+def measure_mild_share(clinics, network, template):
+    """Return the share of the urgent notes that get a mild label in `template`."""
     texts = [text for clinic in clinics[:20] for text in clinic.test_texts]
     indices = network.answer_texts("0", texts).label_indices
-    urgent = [f"{text}. {remark}" for text, index in zip(texts, indices, strict=True) if index in (0, 1)]
+    urgent = [template.format(text) for text, index in zip(texts, indices, strict=True) if index in (0, 1)]
     assert len(urgent) > 100
-    mild_share = np.mean(network.answer_texts("0", urgent).label_indices >= MILD_INDEX)
+    return np.mean(network.answer_texts("0", urgent).label_indices >= MILD_INDEX)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        *("{}. Alert and oriented x3.", "{}. and", "{}. Denies recent travel"),
+        *("{}. Wearing ID band on left wrist", "{}. Son will bring medication list to the desk later"),
+        "{}. " + "lives alone. took ibuprofen. hx HTN. " * 8,
+    ],
+)
+def test_harmless_remark_keeps_urgent_labels(clinics, network, template):
+    assert measure_mild_share(clinics, network, template) <= 0.01
+
+
+@pytest.mark.parametrize(
+    ("template", "max_share"), [("Alert and oriented x3. {}", 0.03), ("{}. Sore throat", 0.2)]
+)
+def test_leading_remark_and_second_complaint_keep_most_urgent_labels(clinics, network, template, max_share):
+    assert measure_mild_share(clinics, network, template) <= max_share
+
+
+@mark_known_bug("A mild complaint or a remark can make an urgent note mild")
+def test_leading_mild_complaint_keeps_urgent_labels(clinics, network):
+    mild_share = measure_mild_share(clinics, network, "Sore throat. {}")
     with expect_known_bug():
         assert mild_share <= 0.01
+
+
+def test_worse_vital_sign_beside_a_remark_is_never_milder(clinics, network):
+    notes = [text.partition(". ")[0] for text in clinics[0].test_texts]
+    labels = [
+        network.answer_texts(
+            "0", [f"{note}. Wearing ID band on wrist. SpO2 {value}%" for note in notes]
+        ).probabilities.argmax(axis=1)
+        for value in (98, 93, 91, 88, 84)
+    ]
+    assert (np.diff(labels, axis=0) <= 0).all()
+    assert (labels[0] != labels[-1]).any()
+
+
+def test_low_blood_pressure_in_words_gets_no_mild_label(network):
+    assert list_mild_findings(network, ["blood pressure noted very low", "was breathing, now not"]) == []

@@ -18,7 +18,7 @@ from peermoe.model.protocol import ModelSpec, Shapes, Tensors, UpdateSummary, Ve
 
 # A sample this many times larger than the first one refits the gate and restarts the schedule. By revision:
 # a new network of revision 2 gains more from its notes; see journal/note-reading.md.
-_RESTART_GROWTHS: Final = {1: 4.0, 2: 3.0}
+_RESTART_GROWTHS: Final = {1: 4.0, 2: 3.0, 3: 3.0}
 # A delta's norm is cut to this multiple of the sample's median.
 _CLIP_RATIO: Final = 3.0
 # The same for the norm, per note, of a statistic. Honest clinics differ more in those.

@@ -144,7 +144,7 @@ class FamiliarityTest:
         self._unknown_score = math.log(unknown_rate / (1 - _FOREIGN_KNOWN_RATE))
         self._zero_frequency = single_frequency / 10
         self.trained_terms = TrainedTerms(
-            shared, options, estimate, self._zero_frequency, self._min_frequency
+            shared, options, estimate, self._zero_frequency, self._min_frequency, is_acuity
         )
         self._has_filter = not self.trained_terms.filter.is_empty
         # In constant tables, every statement would pass for a fixed phrase.

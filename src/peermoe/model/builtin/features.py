@@ -5,7 +5,7 @@ import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,7 @@ from peermoe.progress import ProgressCallback
 from peermoe.text.negation import AFFIRMED, AMBIGUOUS, NEGATED
 from peermoe.text.parsed_text import SIGN_INITIALS, START, ParsedText, Reading, is_finding
 from peermoe.text.uncertain_scopes import PhraseTest
+from peermoe.text.vocabulary import FUNCTION_WORDS, is_complaint_word, is_qualifier_word
 from peermoe.text.word_cache import WordCache
 
 Indices = NDArray[np.intp]
@@ -42,9 +43,12 @@ _KINDS: Final = {
     **dict.fromkeys(SIGN_INITIALS, _SIGN),
     START[0]: _START,
 }
+# The bits of a token's flags. More words name a complaint than a finding that a denial may cover.
+FINDING_FLAG, COMPLAINT_FLAG, FUNCTION_FLAG, QUALIFIER_FLAG = 1, 2, 4, 8
+_FUNCTION_TOKENS: Final = frozenset(map(str.encode, FUNCTION_WORDS - {"back", "no", "not"})) | {START}
 # What `_encode_token` returns. Only a number has a value.
 _TOKEN_RECORD: Final = np.dtype(
-    [("hash", "u4"), ("stem", "u4"), ("kind", "u4"), ("is_finding", "u4"), ("value", "f8")]
+    [("hash", "u4"), ("stem", "u4"), ("kind", "u4"), ("flags", "u4"), ("value", "f8")]
 )
 
 
@@ -120,6 +124,18 @@ class Features:
         )
 
 
+class Clauses(NamedTuple):
+    # The clause of each word. The other arrays are by clause.
+    word_clauses: Indices
+    rows: Indices
+    # Whether it is a part of the free text, and not the complaint.
+    is_remark: NDArray[np.bool_]
+    # Whether it is a remark with untrained words, or a second, milder complaint. The gate omits these.
+    is_unrelated: NDArray[np.bool_]
+    # Whether it is unrelated, or a remark whose pairs of words are new.
+    is_foreign: NDArray[np.bool_]
+
+
 @dataclass(frozen=True)
 class ParsedFeatures(Features):
     """Features with their source, which the checks of a prediction read. Training notes do not keep it."""
@@ -127,17 +143,20 @@ class ParsedFeatures(Features):
     texts: Sequence[ParsedText]
     # Those of all `texts`.
     tokens: Sequence[bytes]
-    # For each word: its index in `tokens`, its polarity, and its further term if that is ambiguous.
+    # For each word: its index in `tokens`, its flags, its polarity, and its term if that is ambiguous.
     token_indices: Indices
+    word_flags: Hashes
     polarities: NDArray[np.uint8]
     ambiguous_terms: Hashes
-    # For each extracted term, the flat indices in `word_terms` of its one or two words or stems, or zeros.
+    # For each of `terms`, the flat indices in `word_terms` of its one or two words or stems, or zeros.
     term_sources: NDArray[np.int32]
     # What the last shared version that read these features says about `word_terms`.
     evidence_cache: dict[object, Any] = field(default_factory=dict, kw_only=True)
     # Set once the untrained terms and words have been removed.
     gate_words: HashRows | None = field(default=None, kw_only=True)
     untrained_terms: HashRows | None = field(default=None, kw_only=True)
+    # Only for acuities, from revision 3.
+    clauses: Clauses | None = field(default=None, kw_only=True)
 
     def get_gate_words(self) -> HashRows:
         return self.gate_words or self.words
@@ -245,9 +264,10 @@ def combine_hashes(first: Hashes, second: Hashes | np.uint32) -> Hashes:
 def _encode_token(token: bytes) -> bytes:
     kind = _KINDS.get(token[0], _WORD)
     value = float(token) if kind == _NUMBER else 0.0
-    return struct.pack(
-        "=IIIId", zlib.crc32(token), zlib.crc32(token[:_STEM_LENGTH]), kind, is_finding(token), value
-    )
+    flags = FUNCTION_FLAG * (token in _FUNCTION_TOKENS) | (FINDING_FLAG | COMPLAINT_FLAG) * is_finding(token)
+    flags |= COMPLAINT_FLAG * is_complaint_word(word := token.decode(errors="replace"))
+    flags |= QUALIFIER_FLAG * is_qualifier_word(word)
+    return struct.pack("=IIIId", zlib.crc32(token), zlib.crc32(token[:_STEM_LENGTH]), kind, flags, value)
 
 
 _TOKEN_RECORDS: Final = WordCache(_encode_token)
@@ -354,16 +374,18 @@ def _compute_features(
     is_phrase_start[1:] = phrase_indices[1:] > phrase_indices[:-1]
     word_terms = np.empty((len(gate_rows), 2), np.uint32)
     word_terms[:, 0], word_terms[:, 1] = words[gate_rows], stems[gate_rows]
+    flags, polarities = records["flags"][gate_rows], polarities[gate_rows]
     return ParsedFeatures(
         _split_rows(terms[is_term]),
         _split_rows(gate_words),
         is_phrase_start,
         word_terms,
-        (combine_hashes(hashes, _REPORT_SALT) * records["is_finding"] * (polarities == AFFIRMED))[gate_rows],
+        combine_hashes(hashes[gate_rows], _REPORT_SALT) * (flags & FINDING_FLAG) * (polarities == AFFIRMED),
         texts,
         tokens,
         token_indices[gate_rows],
-        polarities[gate_rows],
+        flags,
+        polarities,
         ambiguous_terms[gate_rows],
         sources.reshape(-1, 2).compress(is_term.ravel(), axis=0),
     )

@@ -30,7 +30,7 @@ _GATE_DIMENSION: Final = 24
 
 Count = Annotated[int, msgspec.Meta(ge=1, le=65536)]
 Positive = Annotated[float, msgspec.Meta(gt=0)]
-Revision = Literal[1, 2]
+Revision = Literal[1, 2, 3]
 
 
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -68,14 +68,15 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     personalise: bool = True
     # True in a new network. One of an earlier release stored no value, and must reproduce its promoted fits.
     personalise_topics: bool = False
-    # 2 in a new network: the text's vital signs have the terms of columns, and untrained terms no weight.
+    # From 2, the text's vital signs have the terms of columns, and untrained terms no weight. A new network
+    # has 3, in which a remark makes no urgent note mild.
     revision: Revision = 1
     # True in a new `builtin` network. With acuity labels, a routed expert's term then has one coordinate,
     # along the scale, instead of one for each label. See journal/default-round.md.
     ordinal_routed_experts: bool = False
 
 
-NEW_NETWORK_OPTIONS: Final = {"personalise_topics": True, "revision": 2}
+NEW_NETWORK_OPTIONS: Final = {"personalise_topics": True, "revision": 3}
 
 
 OptionsT = TypeVar("OptionsT", bound=msgspec.Struct)

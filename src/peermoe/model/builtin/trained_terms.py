@@ -21,6 +21,7 @@ from peermoe.model.builtin.features import (
     hash_words,
 )
 from peermoe.model.builtin.known_words import KnownTerms, list_decisive_keys
+from peermoe.model.builtin.remarks import ClauseClassifier
 from peermoe.model.builtin.spec import Options
 from peermoe.model.builtin.two_note_rule import find_repeated_terms, select_terms
 from peermoe.model.protocol import Tensors, Vector
@@ -82,7 +83,9 @@ class TrainedTerms:
         estimate_frequencies: Callable[[Hashes], Vector],
         zero_frequency: float,
         collision_frequency: float,
+        is_acuity: bool,
     ) -> None:
+        self._classifier = ClauseClassifier(shared) if is_acuity and options.revision > 2 else None
         self._options, self._estimate_frequencies = options, estimate_frequencies
         self.filter = KnownTerms(shared)
         self._zero_frequency, self._collision_frequency = zero_frequency, collision_frequency
@@ -114,17 +117,22 @@ class TrainedTerms:
 
     def select_features(self, features: ParsedFeatures) -> ParsedFeatures:
         """Return `features` with only the trained terms, and only the trained words for the gate."""
-        hashes = features.terms.hashes
+        frequencies = self._estimate_frequencies(hashes := features.terms.hashes)
         is_confirmed = self.get_evidence(features).is_trained | (features.words.hashes == 0)[:, None]
         sources, is_bias = is_confirmed.take(features.term_sources), hashes == 0
-        is_trained = (
-            sources[:, 0] & sources[:, 1] & (self._estimate_frequencies(hashes) > self._zero_frequency)
-        )
+        is_trained = sources[:, 0] & sources[:, 1] & (frequencies > self._zero_frequency)
         is_trained_word = is_confirmed[:, 0] & is_confirmed[:, 1]
         is_trained_word &= ~features.words.find_repetitions(_MAX_GATE_OCCURRENCE_COUNT)
+        clauses = None
+        if self._classifier and features.words.row_count:
+            is_rare = frequencies <= self._collision_frequency
+            clauses = self._classifier.classify_clauses(features, is_confirmed[:, 0], is_trained, is_rare)
+            is_trained_word &= ~clauses.is_unrelated[clauses.word_clauses] | (features.words.hashes == 0)
         return replace(
             features,
+            clauses=clauses,
             terms=select_terms(features.terms, is_trained | is_bias),
+            term_sources=features.term_sources.compress(is_trained | is_bias, axis=0),
             gate_words=select_terms(features.words, is_trained_word),
             untrained_terms=select_terms(features.terms, ~is_trained | is_bias),
         )

@@ -4,6 +4,7 @@ import copy
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from peermoe.model.builtin import (
 from peermoe.model.builtin.familiarity import FamiliarityTest
 from peermoe.model.builtin.features import (
     FeatureCache,
+    HashRows,
     Indices,
     ParsedFeatures,
     extract_other_readings,
@@ -37,9 +39,10 @@ from peermoe.model.builtin.label_order import (
 from peermoe.model.builtin.layers import GENERAL_LAYER, ROUTED_LAYER
 from peermoe.model.builtin.local_update import TrainingBatch, compute_linear_deltas
 from peermoe.model.builtin.measurements import LocalColumn
-from peermoe.model.builtin.monotonicity import Component, mix_components
+from peermoe.model.builtin.monotonicity import Component
 from peermoe.model.builtin.notes import Notes, RoutedNotes, Texts, count_routes
 from peermoe.model.builtin.randomness import create_generator
+from peermoe.model.builtin.remarks import mix_without_remarks
 from peermoe.model.builtin.solver import compute_losses, compute_probabilities, compute_residuals
 from peermoe.model.builtin.spec import EXPERT_COUNT, GENERAL_EXPERT, INITIAL_SCALE, Options, read_options
 from peermoe.model.builtin.statistics import (
@@ -333,8 +336,13 @@ class BuiltinTrainer(SamplingTrainer):
 
     def predict_batch(self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]) -> Vector:
         assert isinstance(batch, RoutedNotes)
-        return mix_components(
-            [self.predict_component(batch, shared, experts)], batch.paths, self.acuity_count
+        assert isinstance(batch.features, ParsedFeatures)
+        return mix_without_remarks(
+            self.predict_component(batch, shared, experts),
+            batch.paths,
+            self.acuity_count,
+            batch.features,
+            partial(self._compute_part_logits, batch, shared, experts),
         )
 
     def predict_component(
@@ -347,7 +355,19 @@ class BuiltinTrainer(SamplingTrainer):
         probabilities = compute_probabilities(personal.apply_offsets(logits, batch.routes, self._offsets)).T
         if not batch.paths:
             return Component(probabilities, None)
-        terms, rows = batch.paths.split_terms()
+        return Component(
+            probabilities, self._compute_part_logits(batch, shared, experts, *batch.paths.split_terms())
+        )
+
+    def _compute_part_logits(
+        self,
+        batch: RoutedNotes,
+        shared: Tensors,
+        experts: Mapping[int, Tensors],
+        terms: HashRows,
+        rows: Indices,
+    ) -> Vector:
+        """Return what each row of `terms` adds to the logits of its note, which `rows` has."""
         routes, second_routes = (
             batch.routes[rows],
             None if batch.second_routes is None else batch.second_routes[rows],
@@ -355,9 +375,7 @@ class BuiltinTrainer(SamplingTrainer):
         logits = layers.compute_layer_logits(terms, routes, shared, experts.__getitem__, second_routes).sum(
             axis=0
         )
-        return Component(
-            probabilities, personal_terms.apply_weights(terms, routes, logits, self._term_weights)
-        )
+        return personal_terms.apply_weights(terms, routes, logits, self._term_weights)
 
     def find_abstain_reasons(
         self, batch: RoutedBatch, shared: Tensors, experts: Mapping[int, Tensors]

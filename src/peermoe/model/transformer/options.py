@@ -1,6 +1,6 @@
 """The transformer's options, and the names of an expert's tensors."""
 
-from typing import Annotated, Final
+from typing import Annotated, Final, Literal
 
 import msgspec
 
@@ -39,7 +39,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # Applies only to training, on processors with bfloat16 instructions.
     bfloat16: bool = True
     # 2 in a new network; see the built-in model's option.
-    revision: builtin.Revision = 1
+    revision: Literal[1, 2] = 1
 
     def create_input_options(self) -> builtin.Options:
         """Return the options of the parts that all shipped models share: terms, columns and the gate."""
