@@ -9,6 +9,9 @@
 | A `--recover` invitation on a machine that was off | Its `join` took a witness that had moved meanwhile. | It takes none whose name changed after the machine's copy of the ledger, unless it was issued while this process waited. | A machine without a copy has no sequence. Its old invitation has the history of a new one, and refusing both would break `invite` before `coordinator run`. |
 | An excluded clinic's key | Peers served it without a time limit while it had a last copy. | They accept only `Store` from it. | It can fill a peer's disk until the revocation. A timeout would give up the last copy. |
 
+**The machine without a copy, considered again.** It could take the sequence from its connected witnesses. But those may be stale or absent at the `join`, and would then void a valid recovery or protect nothing.
+Voiding every such `join` at a restart would end a recovery whose coordinator restarts halfway. Neither was built.
+
 **Cause.** Each rule trusted a file or a key that the ledger had not confirmed.
 
 **Cost.** A recovery from an old copy may need another `invite` while its coordinator waits. A restored clinic needs new tokens for those that were created while it was off. A revocation sends each clinic one more message.

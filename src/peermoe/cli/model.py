@@ -19,7 +19,13 @@ from peermoe.enrolment.genesis import ModelSettings, compute_initial_digests
 from peermoe.errors import InputError, RefusalError
 from peermoe.ledger.records import ModelDescription
 from peermoe.model.acuity import find_urgent_indices
-from peermoe.model.conversion import assign_term_indices, check_replaceable, keeps_weights, list_changes
+from peermoe.model.conversion import (
+    assign_term_indices,
+    check_filter,
+    check_replaceable,
+    keeps_weights,
+    list_changes,
+)
 from peermoe.model.protocol import ModelSpec
 from peermoe.model.ranks import ORDINAL_OPTION
 from peermoe.model.registry import OPTIONS_TYPES, PACKAGED_MODELS, set_training_options
@@ -197,10 +203,15 @@ def _change_model(
     answer = _post_request(find_api, "/v1/models", {"model": model, "replaced_model_id": current.model_id})
     # A repeated request does not learn the name.
     release = answer["previous_release"] or "before-model-change-N, the last in `peermoe release`"
+    undo = f"To undo it: peermoe rollback --release {release}"
+    try:
+        check_filter(model.spec, current.model.spec)
+    except InputError:
+        undo = f"No rollback turns the name filter off again. The previous model is the release {release}"
     typer.echo(
-        "The model is changed. A clinic with an approved release serves that until the next promotion.\n"
-        f"To undo it: peermoe rollback --release {release}"
+        "The model is changed. A clinic with an approved release serves that until the next promotion."
     )
+    typer.echo(undo)
 
 
 def _format_check(ready_count: int, refusals: dict[str, str], absent_names: Sequence[str]) -> list[str]:
