@@ -166,3 +166,4 @@ Earlier clusters differed too much for a comparison, so 49f2097e and the new com
 as far as the budget allows. `storage-peers` and `failure-at-peak` take 26 machines. A rehearsal on three machines checks the scripts first.
 
 The round's design has not changed since c87b48f7, so its tables above are the ones before this work.
+One short run of the first changes comes before the comparison, with a profile of the coordinator, so that what it finds can still be fixed.
