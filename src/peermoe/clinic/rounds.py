@@ -79,6 +79,7 @@ class RoundDriver:
         self.shared_updates.end_offers()
         if isinstance(message, RoundOpen):
             self._training.watchdog.start_round(message.round, message.deadline_s)
+            self._training.set_budget(message.typical_training_s)
         else:
             self._model.report_when_current(message.round)
         is_repeated = isinstance(message, RoundOpen) and message.round == self.round_number

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import math
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from functools import cache, partial
 from typing import TypeVar
@@ -25,6 +26,7 @@ from peermoe.matching.profiles import create_signature_report
 from peermoe.matching.protocol import MatchReport
 from peermoe.model.aggregation import SEED_BYTES
 from peermoe.model.basis import get_generation
+from peermoe.model.budget import TrainingBudget
 from peermoe.model.deltas import project_delta
 from peermoe.model.factors import Coordinates
 from peermoe.model.personalisation import copy_personal_parts
@@ -52,6 +54,9 @@ T = TypeVar("T")
 _SHORT_TRAINING_NICENESS, URGENT_NICENESS, _BACKGROUND_NICENESS = 0, 4, 10
 # Updates below this size wait briefly for the next ones, to share a frame and an fsync.
 _BATCH_BYTES, _BATCH_DELAY_S = 96 << 10, 0.02
+# The training budget, relative to the median clinic's time. In a network of small clinics, that can be far
+# below a hospital's, whose general expert takes less than the minimum on a healthy core.
+_BUDGET_RATIO, _MIN_BUDGET_S = 1.25, 0.75
 
 Update = tuple[Declaration, memoryview]
 
@@ -88,6 +93,7 @@ class Training:
         self._training_niceness = _SHORT_TRAINING_NICENESS if is_short else URGENT_NICENESS
         # Of the heads' `rollback_version` at the last training.
         self._rollback_sum = 0
+        self._budget_s = math.inf
         self._trainer_lock = asyncio.Lock()
         self.initial_personal: Tensors = {}
         # A trainer that cannot export its personal parts still trains.
@@ -109,6 +115,10 @@ class Training:
         if self.watchdog.is_hung:
             raise RefusalError("trainer_overdue", "the trainer does not return; restart the clinic")
         return await self.watchdog.run_job(run_exclusively())
+
+    def set_budget(self, typical_training_s: float) -> None:
+        """Only a clinic that is slower than the median exceeds it, so a slow fleet learns no less."""
+        self._budget_s = max(_BUDGET_RATIO * typical_training_s or math.inf, _MIN_BUDGET_S)
 
     async def adopt_notes(self, notes: LoadedNotes | None) -> None:
         """Call this only between rounds."""
@@ -179,6 +189,8 @@ class Training:
             if rollback_sum != self._rollback_sum:
                 self._rollback_sum = rollback_sum
                 getattr(self.trainer, "handle_rollback", lambda: None)()
+            if limit_time := getattr(self.trainer, "limit_training_time", None):
+                limit_time(TrainingBudget(self._context.environment.get_precise_time, self._budget_s))
             bases = Snapshot(self._model.load_version)
             for update in self.trainer.train_experts(round_number, shared, experts, bases.load_tensors):
                 self._loop.call_soon_threadsafe(add_update, self._encode_update(update, bases))

@@ -574,6 +574,8 @@ class RoundOpen(_Message, frozen=True):
     max_expert_count: int | None = None
     # Trained even if not selected, because saved contributions to them lack the authors for a batch.
     required_experts: list[int] = []
+    # The median clinic's in the last round, or 0. A slower clinic may shorten its training.
+    typical_training_s: float = 0.0
 
 
 class Assignment(_Message, frozen=True):

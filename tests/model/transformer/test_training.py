@@ -10,6 +10,7 @@ from peermoe.columns import create_record
 from peermoe.errors import InputError
 from peermoe.matching import DEFAULT_STRATEGY, create_matcher
 from peermoe.model import registry
+from peermoe.model.budget import TrainingBudget
 from peermoe.model.deltas import expand_delta
 from peermoe.model.export import load_offline_model, write_model_file
 from peermoe.model.factors import FactoredMatrix, Factors
@@ -394,6 +395,35 @@ def count_selected_rows(trainer, shared):
 def test_general_expert_trains_on_fewer_notes_if_they_are_long(network, repeat_count, expected_count):
     trainer = create_trainer(network, [("wheezing since this noon " * repeat_count, 0)] * 600)
     assert count_selected_rows(trainer, network.shared)[0] == expected_count
+
+
+def count_trained_notes(network, trainer, budget_s):
+    """Return the length of each batch. A note takes one second."""
+    encoder, shared = trainer._composer.encoder, network.shared
+    with mock.patch.object(encoder, "compute_gradients", wraps=encoder.compute_gradients) as compute:
+
+        def list_lengths():
+            return [len(call.args[0]) for call in compute.call_args_list]
+
+        if budget_s is not None:
+            trainer.limit_training_time(TrainingBudget(lambda: sum(list_lengths()), budget_s))
+        assert train_round(trainer, 9, shared, network.export_experts()).keys() == {
+            *trainer.select_experts(9, shared)
+        }
+        return list_lengths()
+
+
+@pytest.mark.parametrize(("budget_s", "batch_count", "routed_length"), [(0, 1, 5), (47, 2, 8), (999, 4, 8)])
+def test_budget_shortens_only_the_next_training(network, budget_s, batch_count, routed_length):
+    trainer = create_trainer(network, NOTES * 12)
+    lengths = count_trained_notes(network, trainer, budget_s)
+    assert lengths[: batch_count + 1] == [16] * batch_count + [routed_length]
+    assert count_trained_notes(network, trainer, None)[:5] == [16] * 4 + [8]
+
+
+def test_spent_budget_keeps_the_minimum_of_notes(encoder_directory):
+    network = train_network(encoder_directory, NOTES * 2, round_count=1, min_note_count=40)
+    assert count_trained_notes(network, create_trainer(network, NOTES * 12), 0)[:3] == [16] * 3
 
 
 def test_announced_example_counts_are_the_reported_ones(network):

@@ -76,6 +76,7 @@ class Scheduler:
         self.round: Round | None = None
         self.detail = ""
         self.deadline_s = compute_deadline(context.state.genesis, config, slowest_uplink_mbps=100.0)
+        self._typical_training_s = 0.0
         self.shared_sample_size: int | None = 0
         self.shared_sample: set[str] = set()
         self.unmasking_keys: dict[str, bytes] = {}
@@ -421,9 +422,9 @@ class Scheduler:
         live = self._fleet.list_live_members()
         slowest_mbps = min((member.uplink_mbps for member in live), default=100.0)
         self.deadline_s = compute_deadline(self._state.genesis, self._config, slowest_mbps)
+        self._typical_training_s = statistics.median([member.trained_s for member in live] or [0.0])
         if not self._config.deadline_s:
-            trained_s = statistics.median([member.trained_s for member in live] or [0.0])
-            self.deadline_s = max(self.deadline_s, _DEADLINE_RATIO * trained_s)
+            self.deadline_s = max(self.deadline_s, _DEADLINE_RATIO * self._typical_training_s)
         if self._state.is_round_open and not self._is_same_run():
             self._context.outbox.append_record(RoundClosed(round=self._state.round_number))
             return
@@ -493,7 +494,16 @@ class Scheduler:
         keys = list(self.unmasking_keys.values()) if clinic in self.shared_sample else []
         required = [item for item in self._context.authors.list_required_experts(clinic) if item in order]
         is_training = current.record.training or bool(required)
-        message = RoundOpen(current.number, is_training, order, keys, self.deadline_s, max_count, required)
+        message = RoundOpen(
+            current.number,
+            is_training,
+            order,
+            keys,
+            self.deadline_s,
+            max_count,
+            required,
+            self._typical_training_s,
+        )
         self._context.outbox.send_message(clinic, message)
 
     def _list_unsaved_experts(self, clinic: str) -> set[int]:

@@ -7,6 +7,7 @@ import numpy as np
 import torch
 
 from peermoe.model.basis import Basis, get_generation
+from peermoe.model.budget import TrainingBudget
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.solver import compute_probabilities
 from peermoe.model.builtin.spec import GENERAL_EXPERT
@@ -39,6 +40,7 @@ class Examples(NamedTuple):
     feature_mean: Vector
     # It orders the batches.
     generator: np.random.Generator
+    budget: TrainingBudget
 
 
 class _Velocity(NamedTuple):
@@ -57,6 +59,7 @@ class LocalTraining:
     def __init__(self, spec: ModelSpec, composer: WeightComposer, uses_bfloat16: bool) -> None:
         self._spec, self._composer, self._uses_bfloat16 = spec, composer, uses_bfloat16
         self._learning_rate = read_options(spec).learning_rate
+        self._min_note_count = read_options(spec).min_note_count
         self._velocity: _Velocity | None = None
 
     def discard_momentum(self) -> None:
@@ -101,7 +104,7 @@ class LocalTraining:
         examples: Examples,
         rate_share: float,
     ) -> Tensors:
-        """Make one pass with a new Adam optimiser, and return the change of `weights` and `examples.head`.
+        """Make up to one pass with a new Adam, and return the change of `weights` and `examples.head`.
 
         The change begins as `start`, and only its tensors are trained.
         """
@@ -118,6 +121,7 @@ class LocalTraining:
         # Notes of similar length share a batch, which saves a third of the time on padding.
         order = np.argsort([sum(map(len, note)) for note in examples.states], kind="stable")
         batches = np.array_split(order, max(1, round(len(order) / _BATCH_LENGTH)))
+        note_count, started_s = 0, examples.budget.measure_elapsed_s()
         for step, index in enumerate(examples.generator.permutation(len(batches)), 1):
             gradients = self._compute_gradients(weights, matrices, changes, examples, batches[index])
             share = (1 - _SQUARE_DECAY) / (1 - _SQUARE_DECAY**step)
@@ -125,6 +129,10 @@ class LocalTraining:
                 squares[name] += share * (np.square(gradients[name]) - squares[name])
                 rate = self._learning_rate * rate_share * rates[name]
                 values -= rate * gradients[name] / (np.sqrt(squares[name]) + _EPSILON)
+            note_count += len(batches[index])
+            step_s = (examples.budget.measure_elapsed_s() - started_s) / step
+            if note_count >= self._min_note_count and not examples.budget.allows_step(step_s):
+                break
         return changes
 
     def _compute_gradients(

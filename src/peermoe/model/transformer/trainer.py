@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from peermoe.columns import Note, Record, join_words
 from peermoe.errors import InputError
+from peermoe.model.budget import UNLIMITED_BUDGET, TrainingBudget
 from peermoe.model.builtin import gate
 from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.label_order import compute_scaled_basis, is_ordered
@@ -155,6 +156,7 @@ class TransformerTrainer(SamplingTrainer):
         # Whether the last personal fit used estimated features, which `precompute_round` replaces.
         self.has_provisional_fit = False
         self._training = LocalTraining(spec, composer, self._uses_bfloat16)
+        self._time_budget = UNLIMITED_BUDGET
         self._personal = personal.create_zero_parts(*spec.expert_shapes[HEAD_WEIGHT])
         # It divides the personalised logits, and so changes no label.
         self._temperature: Vector | None = None
@@ -268,10 +270,15 @@ class TransformerTrainer(SamplingTrainer):
         }
         return {expert: rows for expert, rows in selected.items() if len(rows)}
 
+    def limit_training_time(self, budget: TrainingBudget) -> None:
+        """For the next `train_experts`, which still trains each expert on `min_note_count` notes."""
+        self._time_budget = budget
+
     def train_experts(
         self, round_number: int, shared: Tensors, experts: Sequence[int], load_expert: ExpertLoader
     ) -> Iterator[ExpertUpdate]:
         notes, labels = self._notes, self._notes.parsed.labels
+        budget, self._time_budget = self._time_budget, UNLIMITED_BUDGET
         # The notes may have changed since `select_experts`.
         if not (selected := self._list_rows(round_number, shared, experts)):
             return
@@ -286,15 +293,21 @@ class TransformerTrainer(SamplingTrainer):
         bias = personal.fit_bias(term_logits, labels[term_rows])
         rate = float(np.interp(shared["update_count"][0], _ANNEALING_UPDATE_COUNTS, (1, _FINAL_RATE_SHARE)))
 
-        def create_examples(expert: int, head: Vector, offsets: Vector) -> Examples:
-            rows, generator = selected[expert], self._create_generator(round_number, expert)
+        def create_examples(expert: int, rows: Indices, head: Vector, offsets: Vector) -> Examples:
+            generator = self._create_generator(round_number, expert)
             states = self._activations.load_states(notes.select_texts(rows))
-            return Examples(states, labels[rows], head, offsets, shared[initial_head.FEATURE_MEAN], generator)
+            return Examples(
+                states, labels[rows], head, offsets, shared[initial_head.FEATURE_MEAN], generator, budget
+            )
 
         for expert, rows in selected.items():
+            if expert not in list_common_experts(shared) and not budget.allows_step(0):
+                rows = rows[: self._options.min_note_count]
             design, delta = create_design(routed_notes, rows, shared), dict[str, Change]()
             if expert == GENERAL_EXPERT:
-                examples = create_examples(expert, *forward.compose_encoder_head(design, shared, general))
+                examples = create_examples(
+                    expert, rows, *forward.compose_encoder_head(design, shared, general)
+                )
                 step = self._training.train_general(round_number, shared, general, examples, rate)
                 delta[TERM_WEIGHTS] = compute_term_delta(
                     term_design, labels[term_rows], general[TERM_WEIGHTS], shared
@@ -305,7 +318,7 @@ class TransformerTrainer(SamplingTrainer):
                 step = {name: values * np.float32(rate**0.5) for name, values in step.items()}
             else:
                 head, offsets = forward.compose_head(design, shared, load_expert, expert)
-                examples = create_examples(expert, head, offsets + bias)
+                examples = create_examples(expert, rows, head, offsets + bias)
                 step = self._training.train_routed(expert, general, load_expert(expert), examples)
             delta |= {name: Coordinates(values / _MERGE_SCALE) for name, values in step.items()}
             yield ExpertUpdate(expert, delta, max(1, round(weight * counts[expert])))

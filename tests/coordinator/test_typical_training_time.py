@@ -1,0 +1,23 @@
+import pytest
+
+from peermoe.coordinator.core import events
+from peermoe.matching.protocol import MatchReport
+from peermoe.protocol import control
+from tests.coordinator.test_round_tail import AUTHORS, RoundDriver
+from tests.ledger.builders import CLINICS
+
+
+def test_opening_has_the_median_training_time_of_the_last_round():
+    driver = RoundDriver()
+    driver.save_contributions(AUTHORS[:2])
+    driver.advance_to(2.0)
+    driver.save_contributions(AUTHORS[2:])
+    for root, merge in driver.list_messages(control.Merge):
+        driver.report_merge(root, merge.plan, "correct")
+    driver.advance_to(10.0)
+    for name in (*CLINICS, *AUTHORS):
+        driver.send_messages(name, control.Finished(1, None, 0, 0, 0, 0, MatchReport()))
+    driver.send_event(events.CohortsDecided([]))
+    driver.advance_to(20.0)
+    times = {item.round: item.typical_training_s for _, item in driver.list_messages(control.RoundOpen)}
+    assert times == pytest.approx({1: 0, 2: 2}, abs=0.2)
