@@ -34,3 +34,9 @@ On an idle processor with only AVX2, 550 training notes took 52 ms instead of 82
 
 The deltas gain because the hidden gradient and its line search now share one small tensor of derivatives. Activations are no longer precomputed between rounds, which took up to 40 MB
 and ran twice. **Wrong guess:** that the product was all. `numpy.maximum` of floats and a scalar took a third as long as the integer product; on the same bits as integers it is three times as fast.
+
+## The cache after all
+
+The machines of the large runs often lack VNNI, and there the products with the initial codes were over half of a fit. The `int16` cache is therefore back, in at most 32 MB. Only the precomputation between rounds fills it, so a
+miss costs nothing more than before, and a release's fit, which has a new trainer, never reads it. With AVX2 and 297 notes, the fit took 40 instead of 79 CPU-ms, and the general expert's step 26 instead of 37.
+While the gate still moves, in a network's first 12 rounds, each shared update changes the inputs, and only the training gains. A large hospital's fit reads more notes than the cache holds.

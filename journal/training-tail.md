@@ -70,3 +70,17 @@ corrects a wrong cohort. Training the cohort's head through that factor gained n
 and 94.4 with a tenth of the bias's precision. So the factor, which sharpens logits that already fit the training notes, takes the place of the clinic's label prior. **Next:** fit the bias first, and check that on NEISS and on notes split from BANKING77's training set.
 
 **The dispositions.** The built-in model's share of 0.35 costs about 0.2 points of AUROC against its least share, and gains about 0.1 in accuracy. It also keeps the encoder from outvoting a negation, so its prior stays.
+
+## A budget in 0.6.0
+
+[The kernels](transformer-kernels.md) cut everybody's work to a third on AVX2. The remaining tail gets the deadline between batches that was not built above.
+
+| The budget | Verdict |
+|---|---|
+| A constant | A slow fleet, or many clinics on one machine, would always train less. |
+| A multiple of the clinic's own earlier times | It misses the slowness that recurs at a clinic, which is most of it. |
+| **1.25 times the median clinic's time in the last round, and at least 0.75 s** | Chosen. The coordinator already measured it. The median clinic never exceeds it, so the budget cannot shrink itself. |
+
+The general expert is a little over half of that time, so a clinic omits batches only if it is about twice as slow as the median. A contribution keeps its weight and at least `min_note_count` notes.
+The routed experts can shrink only from eight notes to five, so their tail is shortened but not bounded. The weights now depend on the load. Neither the gain nor the cost in accuracy was measured at 1,000 clinics.
+`neural` has no budget: its training is one solve and nine short steps, none of which can be omitted.

@@ -14,10 +14,10 @@ def test_opening_has_the_median_training_time_of_the_last_round():
     driver.save_contributions(AUTHORS[2:])
     for root, merge in driver.list_messages(control.Merge):
         driver.report_merge(root, merge.plan, "correct")
-    driver.advance_to(10.0)
+    driver.advance_to(100.0)
     for name in (*CLINICS, *AUTHORS):
         driver.send_messages(name, control.Finished(1, None, 0, 0, 0, 0, MatchReport()))
     driver.send_event(events.CohortsDecided([]))
-    driver.advance_to(20.0)
+    driver.advance_to(102.0)
     times = {item.round: item.typical_training_s for _, item in driver.list_messages(control.RoundOpen)}
     assert times == pytest.approx({1: 0, 2: 2}, abs=0.2)
