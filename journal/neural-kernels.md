@@ -22,7 +22,10 @@ unit vector for over a tenth of 60 notes. ONNX Runtime does that to itself: betw
 Stored releases must keep their answers, so the option `encoder_kernels` is true only in a new network. That freed the arithmetic: each token has its own scale, and the median distance from the `float32` encoder is 0.107 instead of 0.148.
 Between the two instruction sets, 41% of the notes differed at first. They now add in the same order, and agree bit for bit.
 
-NEURAL_QUALITY
+| Simulated, 100 clinics, seed 103; percent at the clinics, and exported | ONNX Runtime | The kernels |
+|---|---|---|
+| `first/wordings`, 30 rounds, 1 MB | 65.1; 65.3 | 65.0; 65.1 |
+| BANKING77, 20 rounds, 2 MB | 92.9; 90.4 | 92.9; 90.7 |
 
 ## The rest of a prediction
 
@@ -43,4 +46,4 @@ cost each clinic 30 ms a round to save a request 0.6 ms.
 
 ## What remains
 
-FINAL_NEURAL
+Of about 7 ms, the encoder takes 3, reading the text 2, and the dense layers, the gate and opening the routed package the rest. HTTP comes on top.

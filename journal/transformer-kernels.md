@@ -22,15 +22,13 @@ CPU-ms of a hospital with 480 NEISS notes, on a busy Zen 5 whose CPUID hid AVX-5
 | The inner loop fully unrolled | 8.6; 17 | 243 | 130 | 83 |
 | Gradients through 8-bit matrices, as in [the neural encoder](neural-kernels.md) | 7.3; 14 | 188 | 109 | 90 |
 
-The last row's predictions differ only by noise. FINAL_TABLE
+The last row's predictions differ only by noise.
 
 - **Wrong guess:** that intrinsics in an unrolled tile keep their sums in registers. GCC 12 spilled all of them around the loop: 6.2 ms a note with two iterations unrolled, 5.2 with four and 4.7 with all 16. Four, five or six rows a tile made no difference.
 - **8-bit gradients** differ from exact ones by under 3%. Adam's first step keeps only their signs, so a contribution differs by 12 to 20%, against 1 to 4% with 16 bits. The masks' random scaling changes it by 58%.
 - **A new version** is rounded and packed in 7 ms, with its factors added on the way, and keeps 21 MB instead of 53 to 63 (calculated). The transposed matrices are packed between rounds.
 - **The prediction process** is now the transformer's default too, forked after the encoder is loaded. The tokenizer had started a thread for each core, which would have prevented the fork.
 - **Training has the event loop's priority,** as with the other shipped models, because a hospital that holds others' uploads was often the last author. That was not measured by itself.
-
-QUALITY
 
 ## The costs
 
