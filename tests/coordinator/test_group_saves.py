@@ -6,13 +6,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from peermoe.coordinator.core import events, group_buffer
+from peermoe.blobs.store import Pin
+from peermoe.clinic.report_delay import GroupReports
+from peermoe.coordinator.core import events, group_buffer, report_counts, saves
 from peermoe.coordinator.core import round as round_module
-from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.ledger import records
 from peermoe.ledger.state import LedgerState
 from peermoe.masking.norms import SKETCH_BYTES
 from peermoe.masking.shares import get_key_hint
+from peermoe.model.protocol import SHARED
 from peermoe.protocol import control
 from peermoe.protocol.held_groups import pack_reports
 from tests.coordinator.test_batches import MaskedNetwork
@@ -50,39 +52,56 @@ def network():
     return GroupNetwork()
 
 
-def test_complete_group_is_checked_once_and_sealed_at_once(network, monkeypatch):
+def test_group_is_checked_once_and_sealed_with_its_last_save(network, monkeypatch):
     apply_saves, sizes = LedgerState.apply_saves, []
 
-    def record_size(state, saves):
-        sizes.append(len(saves))
-        return apply_saves(state, saves)
+    def record_size(state, group):
+        sizes.append(len(group))
+        return apply_saves(state, group)
 
     monkeypatch.setattr(LedgerState, "apply_saves", record_size)
-    network.save_contributions([network.groups[0][0], *network.groups[1][:-1]])
+    network.save_contributions([*network.groups[0][:20], *network.groups[1][:20]])
     assert not sizes
-    network.save_contributions(network.groups[1][-1:])
-    assert sizes == [GROUP_SIZE]
+    network.save_contributions([network.groups[0][20], network.groups[1][20]])
+    assert sizes == [21, 21]
     receipts = network.get_latest(control.Receipt)
-    assert {name: item.sequence for name, item in receipts.items()} == {
-        item.record.clinic: item.sequence for item in network.state.lineages[0].pending.values()
+    assert {name: (item.sequence, item.holders) for name, item in receipts.items()} == {
+        item.record.clinic: (item.sequence, item.holders)
+        for item in network.state.lineages[0].pending.values()
     }
-    network.save_contributions(network.groups[2][:5])
-    network.set_clock(network.now + 0.2)
-    network.send_messages(None)
+    network.save_contributions(network.groups[1][21:])
     (seal,) = (item for item in network.records if isinstance(item, records.BatchSealed))
     assert len(seal.contribution_ids) == GROUP_SIZE
 
 
-def test_absent_author_does_not_delay_its_group(network):
-    late, *others = network.groups[0]
-    network.save_contributions(others)
-    network.set_liveness(late, False)
+def test_saves_by_group_and_one_by_one_leave_the_same_holdings(monkeypatch):
+    def describe_saves():
+        network = GroupNetwork()
+        network.save_contributions(network.groups[0][:10])
+        network.save_contributions(network.groups[0][10:12], copy_count=2)
+        network.advance_time(0.5)
+        holdings = network.machine._context.holdings
+        pins = {name: pins for name, pins in holdings.pins_by_clinic.items() if pins}
+        reports = {pin: holdings.get_reports(pin) for pin in set().union(*pins.values())}
+        content = {name: replace(save, holders=()) for name, save in network.list_saves().items()}
+        return content, pins, {pin: (dict(item), item.size, item.access_key) for pin, item in reports.items()}
+
+    by_group = describe_saves()
+    monkeypatch.setattr(round_module, "_MIN_TAIL_COUNT", 1000)
+    assert by_group == describe_saves()
+    assert len(by_group[0]) == 12
+
+
+def test_absent_authors_do_not_delay_their_group(network):
+    network.save_contributions(others := network.groups[0][:10])
+    for late in network.groups[0][10:]:
+        network.set_liveness(late, False)
     network.send_messages(None)
     assert network.list_saves().keys() == set(others)
 
 
-def test_slow_author_delays_the_receipts_of_its_group_for_a_bounded_time(network):
-    late, *others = network.groups[0]
+def test_slow_authors_delay_the_receipts_of_their_group_for_a_bounded_time(network):
+    late, *others = network.groups[0][:10]
     network.save_contributions(others)
     network.set_clock(network.now + 0.13)
     network.send_messages(None)
@@ -152,6 +171,67 @@ def test_false_norm_and_wrong_base_are_refused_without_the_rest_of_their_group(n
     assert network.list_saves().keys() == set(others)
 
 
+@pytest.mark.parametrize("fields", [{"shared_version": 0}, {"digest": create_digest("undeclared")}])
+def test_group_does_not_include_a_withdrawn_or_unconfirmed_contribution(network, fields):
+    network.state.lineages[SHARED].min_base_version = 1
+    author, *others = network.groups[0]
+    declaration = network.declare_contribution(others[0])
+    network.report_shares(others[0], declaration, range(3))
+    declaration = replace(declaration, digest=create_digest(author))
+    network.send_messages(author, control.Declare(replace(declaration, **fields), True, False, round=1))
+    network.report_shares(author, declaration, range(3))
+    network.save_contributions(others[1:])
+    assert network.list_saves().keys() == set(others)
+
+
+def test_three_holders_in_one_domain_save_nothing(network):
+    authors = network.groups[0]
+    for author in authors:
+        declaration = MaskedNetwork.declare_contribution(network, author, ["c0", "c3", "c1"])
+        network.report_shares(author, declaration, range(2))
+    network.send_event(events.DomainRequested(("c1",), "a"))
+    for author in authors:
+        network.report_shares(author, replace(declaration, digest=create_digest((author, ""))), [2])
+    network.advance_time(0.5)
+    assert not network.list_saves()
+
+
+def test_holder_collects_up_to_the_count_and_reports_at_once_if_that_is_lowered():
+    reports, held = GroupReports(), control.Held(Pin(0, 5, create_digest(0), "a"), sketch=b"sketch")
+    assert not reports.add_report(held)
+    assert not reports.set_counts(control.CollectReports(1, ((0, 5, 3),)))
+    assert not reports.add_report(replace(held, sketch=b""))
+    assert [reports.add_report(held) for _ in range(4)] == [True, True, False, False]
+    assert not reports.set_counts(control.CollectReports(2, ((0, 5, 9),)))
+    assert all(reports.add_report(held) for _ in range(4))
+    assert not reports.set_counts(control.CollectReports(2, ((0, 5, 5),)))
+    assert reports.set_counts(control.CollectReports(2, ((0, 5, 4),)))
+
+
+@pytest.mark.parametrize("cause", ["absence", "withdrawal", "tail"])
+def test_counts_are_lowered_for_authors_that_are_not_coming(network, cause):
+    network.save_contributions(network.authors)
+    network.complete_merge()
+    network.open_next_round()
+
+    def count_collected():
+        return sum(
+            count for item in network.get_latest(control.CollectReports).values() for *_, count in item.counts
+        )
+
+    assert count_collected() == 5 * 3 * 19
+    network.announce_experts(network.authors, names=network.names[::-1])
+    for name in network.groups[0][:10] if cause != "tail" else ():
+        if cause == "absence":
+            network.set_liveness(name, False)
+        else:
+            network.send_messages(name, control.Withdraw(2, 0))
+    if cause == "tail":
+        network.save_contributions(name for group in network.groups[1:] for name in group)
+    network.advance_time(0.5)
+    assert count_collected() == 3 * (4 * 19 + (0 if cause == "tail" else 10))
+
+
 def test_three_reports_with_one_share_save_nothing(network):
     liar, *others = network.groups[0]
     declaration = network.declare_contribution(liar)
@@ -166,22 +246,23 @@ def test_three_reports_with_one_share_save_nothing(network):
 def test_malformed_group_report_is_not_decoded(rows):
     with pytest.raises(msgspec.ValidationError):
         msgspec.msgpack.decode(
-            msgspec.msgpack.encode(["HeldGroup", 0, 0, 900, ["a"], rows]), type=control.ClinicMessage
+            msgspec.msgpack.encode(["HeldGroup", 0, 0, ["a"], rows]), type=control.ClinicMessage
         )
 
 
 @pytest.fixture
 def group_sizes(monkeypatch):
-    """A small network buffers as a large one does. Counts the groups by their buffered declarations."""
+    """A small network buffers as a large one does. Counts the groups by their saves in one record."""
     monkeypatch.setattr(round_module, "_MIN_TAIL_COUNT", 0)
     monkeypatch.setattr(group_buffer, "_MAX_DELAY_S_PER_CLINIC", 0.08)
-    sizes, handle_group = Counter(), SaveTracker._handle_buffered_group
+    monkeypatch.setattr(report_counts, "_MIN_CLINIC_COUNT", 0)
+    sizes, save_contributions = Counter(), saves.save_complete_contributions
 
-    def count_group(tracker, group):
-        sizes[len(group.declarations)] += 1
-        handle_group(tracker, group)
+    def count_group(*arguments):
+        sizes[len(authors := save_contributions(*arguments))] += 1
+        return authors
 
-    monkeypatch.setattr(SaveTracker, "_handle_buffered_group", count_group)
+    monkeypatch.setattr(saves, "save_complete_contributions", count_group)
     return sizes
 
 

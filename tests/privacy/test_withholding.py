@@ -18,7 +18,7 @@ PUBLIC_FIELDS = {
         "witness witness_key share_key models_digest"
     ),
     "Held": "pin norm access_key size known_seeds sketch",
-    "HeldGroup": "expert base_version size clinics rows",
+    "HeldGroup": "expert base_version clinics rows",
     "Lost": "pins",
     "Discarded": "pins",
     "Intent": "round followed",

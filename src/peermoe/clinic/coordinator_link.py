@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from peermoe.clinic.coordinator_dialer import CoordinatorDialer
-from peermoe.clinic.report_delay import ReportDelay
+from peermoe.clinic.report_delay import GroupReports, ReportDelay
 from peermoe.durations import STALL_S
 from peermoe.errors import RefusalError
 from peermoe.http_api.tokens import TokenSet
@@ -19,9 +19,11 @@ from peermoe.protocol.control import (
     AdoptModel,
     ApprovedServed,
     ClinicMessage,
+    CollectReports,
     CoordinatorMessage,
     Declaration,
     Declare,
+    Held,
     Hello,
     Problem,
     RequestHeads,
@@ -46,6 +48,8 @@ _MAX_FRAME_BYTES = 128 << 20
 _LINK_DECODER = msgspec.msgpack.Decoder(link.CoordinatorLinkMessage)
 # Reports that arise within this time share one frame.
 _BATCH_DELAY_S = TICK_S / 10
+# Of `Welcome.max_answer_delay_s`. It bounds the delay of a receipt while many authors of a group are slow.
+_MAX_COLLECTION_SHARE = 0.25
 # What the coordinator sends for an API delta, for a head, and at least for a message.
 _DECLARATION_BYTES, _HEAD_BYTES, _ANSWER_BYTES = 2500, 300, 150
 _MAX_DECLARED_COUNT = 4096
@@ -64,6 +68,7 @@ class CoordinatorLink:
         self.api_tokens: TokenSet | None = None
         self.on_api_tokens: Callable[[], None] = lambda: None
         self._report_delay = ReportDelay(_BATCH_DELAY_S)
+        self._group_reports = GroupReports()
         self.changed = dialer.changed
         self._addresses = addresses
         self._loop = asyncio.get_running_loop()
@@ -79,6 +84,7 @@ class CoordinatorLink:
         self._forced_declaration: Declaration | None = None
         self._queue: list[ClinicMessage] = []
         self._flush_due_at, self._flushed_at = math.inf, -math.inf
+        self._flush_timer: asyncio.TimerHandle | None = None
         self._started_at = self._loop.time()
 
     @property
@@ -127,7 +133,9 @@ class CoordinatorLink:
     def _decode_messages(self, frame: bytes) -> list[CoordinatorMessage]:
         for message in (messages := _MESSAGES_DECODER.decode(frame)):
             self._is_hello_declined = type(message) is AdoptModel
-            if type(message) is RoundOpen:
+            if type(message) is CollectReports and self._group_reports.set_counts(message):
+                self._flush_messages()
+            elif type(message) is RoundOpen:
                 if message.deadline_s > self.dialer.limiter.period_s:
                     self.dialer.limiter.set_period(message.deadline_s)
                 # The last round's grant has refilled the bucket, and this round's uploads will empty it.
@@ -145,6 +153,7 @@ class CoordinatorLink:
         self.add_api_tokens(TokenSet())  # Any `ApiTokens` precedes the Welcome.
         self.joined_sequence, self.is_welcomed = welcome.joined_sequence, True
         self._report_delay = ReportDelay(max(welcome.report_delay_s, _BATCH_DELAY_S))
+        self._group_reports = GroupReports()
         self.dialer.limiter.set_period(welcome.period_s)
         self.dialer.min_timeout_s, self.dialer.clinic_count = welcome.max_answer_delay_s, welcome.clinic_count
         self.changed.notify_waiters()
@@ -256,10 +265,14 @@ class CoordinatorLink:
 
     def _queue_message(self, message: ClinicMessage, delay_s: float) -> None:
         self._report_delay.count_message(message)
+        if type(message) is Held and self._group_reports.add_report(message):
+            delay_s = max(delay_s, _MAX_COLLECTION_SHARE * self.dialer.min_timeout_s)
         self._queue.append(message)
         if self._loop.time() + delay_s < self._flush_due_at:
             self._flush_due_at = self._loop.time() + delay_s
-            self._loop.call_later(delay_s, self._flush_messages)
+            if self._flush_timer:
+                self._flush_timer.cancel()
+            self._flush_timer = self._loop.call_later(delay_s, self._flush_messages)
 
     async def call_coordinator(self, request: msgspec.Struct, response_type: type[T]) -> T:
         """Raises OSError or RefusalError."""

@@ -40,8 +40,8 @@ ShortText = Annotated[str, Meta(max_length=500)]
 MAX_REPORTED_COLUMN_COUNT = 16
 MAX_UNREACHABLE_COUNT = 16
 MAX_LEGACY_VERSION_COUNT = 8
-# `known_seeds`, the digest, `access_key` and `sketch`.
-HELD_ROW = struct.Struct(f"B32s8s{SKETCH_BYTES}s")
+# `known_seeds`, the digest, `sketch`, `access_key` and `size`.
+HELD_ROW = struct.Struct(f"<B32s{SKETCH_BYTES}s8sQ")
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -69,7 +69,6 @@ class HeldGroup(_Message, frozen=True, gc=False):
 
     expert: int
     base_version: int
-    size: Count
     clinics: Annotated[tuple[Annotated[str, Meta(min_length=1, max_length=64)], ...], Meta(min_length=1)]
     # One `HELD_ROW` for each of `clinics`.
     rows: bytes
@@ -578,6 +577,17 @@ class RoundOpen(_Message, frozen=True):
     typical_training_s: float = 0.0
 
 
+class CollectReports(_Message, frozen=True):
+    """The holder reports the masked contributions on a base once it has that many, and later ones promptly.
+
+    A further message of the same round lowers counts.
+    """
+
+    round: int
+    # The expert, the base version and the count.
+    counts: tuple[tuple[int, int, int], ...]
+
+
 class Assignment(_Message, frozen=True):
     """Ranked holders of each expert to train. One that is already saved or has too few authors is absent.
 
@@ -711,6 +721,7 @@ CoordinatorMessage = (
     | Relays
     | Connect
     | RoundOpen
+    | CollectReports
     | Assignment
     | Holders
     | Receipt

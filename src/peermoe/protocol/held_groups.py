@@ -11,11 +11,11 @@ def pack_reports(messages: list[ClinicMessage]) -> list[ClinicMessage]:
     # A report's position matters only relative to a message that withdraws the same pin.
     if not {Lost, Discarded}.isdisjoint(map(type, messages)):
         return messages
-    groups: dict[tuple[int, int, int], list[Held]] = defaultdict(list)
+    groups: dict[tuple[int, int], list[Held]] = defaultdict(list)
     others = []
     for message in messages:
         if type(message) is Held and len(message.sketch) == SKETCH_BYTES and message.access_key:
-            groups[message.pin.expert, message.pin.base_version, message.size].append(message)
+            groups[message.pin.expert, message.pin.base_version].append(message)
         else:
             others.append(message)
     packed = (
@@ -26,4 +26,5 @@ def pack_reports(messages: list[ClinicMessage]) -> list[ClinicMessage]:
 
 
 def _pack_row(held: Held) -> bytes:
-    return HELD_ROW.pack(held.known_seeds, bytes.fromhex(held.pin.digest), held.access_key, held.sketch)
+    digest = bytes.fromhex(held.pin.digest)
+    return HELD_ROW.pack(held.known_seeds, digest, held.sketch, held.access_key, held.size)

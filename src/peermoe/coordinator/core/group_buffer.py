@@ -1,4 +1,4 @@
-"""Buffers each group's declarations and reports until the group is complete. See journal/group-saves.md.
+"""Buffers each group's declarations and reports until it is nearly complete. See journal/group-saves.md.
 
 A group is then handled in one pass, and saved as one record. Its later messages are not buffered. No seal
 waits for the buffer, because all groups are due once the round has reached its tail.
@@ -14,6 +14,8 @@ from peermoe.protocol.control import Declare, HeldGroup
 
 # Bounds the delay of a receipt while many authors are slow. It is a quarter of `Welcome.max_answer_delay_s`.
 _MAX_DELAY_S_PER_CLINIC = 0.001
+# Of a group's contributions. If all groups waited for their last author, their work would delay the seals.
+_DUE_SHARE = 0.875
 
 
 class SavingRound(Protocol):
@@ -41,9 +43,10 @@ class GroupBuffer:
     def __init__(self, context: Context, on_due: Callable[[BufferedGroup], None]) -> None:
         self._context = context
         self._on_due = on_due
-        # None unless messages are being buffered.
         self._round: SavingRound | None = None
         self._round_number = 0
+        # No further group is buffered then.
+        self._is_in_tail = True
         # By lineage, those of the round. An entry that has left `_waiting` buffers no further message.
         self._groups: dict[int, list[BufferedGroup]] = {}
         self._waiting: dict[BufferedGroup, None] = {}
@@ -69,7 +72,7 @@ class GroupBuffer:
 
     def add_reports(self, holder: str, message: HeldGroup) -> bool:
         """Return whether it is buffered."""
-        if self._round is None or (group := self._find_group(message.clinics[0], message.expert)) is None:
+        if (group := self._find_group(message.clinics[0], message.expert)) is None:
             return False
         group.reports.setdefault(holder, []).append(message)
         group.copy_count += len(message.clinics)
@@ -93,30 +96,37 @@ class GroupBuffer:
     def list_due_groups(self, current: SavingRound | None) -> list[BufferedGroup]:
         """Call it in each flush, and release those."""
         copy_count = sum(group.copy_count for group in self._waiting)
-        self._round = None if current is None or current.is_in_tail(copy_count // SHARE_COUNT) else current
-        if current and current.number != self._round_number:
-            self._round_number, self._groups = current.number, {}
-        elif self._round:
-            return [group for group in self._waiting if self._is_due(group, self._round)]
-        return list(self._waiting)
+        if current is None or current.number != self._round_number:
+            # They are left from an earlier round.
+            for group in list(self._waiting):
+                self.release_group(group)
+            self._round_number, self._groups = current.number if current else 0, {}
+        self._round = current
+        self._is_in_tail = current is None or current.is_in_tail(copy_count // SHARE_COUNT)
+        return [group for group in self._waiting if self._is_in_tail or self._is_due(group)]
 
-    def _is_due(self, group: BufferedGroup, current: SavingRound) -> bool:
+    def _is_due(self, group: BufferedGroup) -> bool:
         fleet = self._context.fleet
         # What the other holders have needs no replacement for an absent one.
         if fleet.now >= group.due_at or not fleet.absent_names.isdisjoint(group.reports):
             return True
-        return group.copy_count >= SHARE_COUNT * len(group.declarations) > 0 and (
-            group.declarations.keys() >= current.list_awaited_authors(group.lineage, group.members)
-        )
+        declared_count = len(group.declarations)
+        if not (self._round and group.copy_count >= _DUE_SHARE * SHARE_COUNT * declared_count > 0):
+            return False
+        awaited = self._round.list_awaited_authors(group.lineage, group.members)
+        author_count = declared_count + len(awaited.difference(group.declarations))
+        return min(group.copy_count / SHARE_COUNT, declared_count) >= _DUE_SHARE * author_count
 
     def _find_group(self, clinic: str, expert: int) -> BufferedGroup | None:
         """Return None if the clinic has no group, or that has been released."""
+        if self._is_in_tail and not self._waiting:
+            return None
         context = self._context
         lineage = context.state.get_lineage(clinic, expert)
         for group in self._groups.get(lineage, ()):
             if clinic in group.members:
                 return group if group in self._waiting else None
-        for members in context.placement.list_group_members(lineage):
+        for members in () if self._is_in_tail else context.placement.list_group_members(lineage):
             if clinic in members:
                 due_at = context.fleet.now + _MAX_DELAY_S_PER_CLINIC * len(context.fleet.members)
                 self._groups.setdefault(lineage, []).append(group := BufferedGroup(lineage, members, due_at))

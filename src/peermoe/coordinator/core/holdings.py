@@ -1,7 +1,7 @@
 """Which clinic has reported which pin, and when a pin may be released."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from operator import attrgetter
 
 from peermoe.blobs.store import Pin
@@ -84,10 +84,10 @@ class Holdings:
 
     def add_group(self, holder: str, group: HeldGroup) -> list[Reports]:
         """Return all reports of each pin for which this one counts."""
-        expert, base_version, size = group.expert, group.base_version, group.size
-        table, is_discarding, added = self._contributions[expert], bool(self._discarding.get(holder)), []
+        expert, base_version = group.expert, group.base_version
+        table, is_discarding, added = self._contributions[expert], holder in self._discarding, []
         rows = HELD_ROW.iter_unpack(group.rows)
-        for author, (seeds, digest, key, sketch) in zip(group.clinics, rows, strict=True):
+        for author, (seeds, digest, sketch, key, size) in zip(group.clinics, rows, strict=True):
             pin = Pin(expert, base_version, digest.hex(), author)
             if is_discarding or (reports := table.get(pin)) is None:
                 reports = self._open_reports(holder, pin)
@@ -95,10 +95,28 @@ class Holdings:
                 reports[holder], reports.sketches[seeds] = seeds, sketch
                 reports.access_key, reports.size = key, size
                 added.append(reports)
+        self._index_copies(holder, added)
+        return added
+
+    def is_pin_known(self, pin: Pin) -> bool:
+        """Whether a clinic has reported the contribution, or is discarding it."""
+        return pin in self._contributions[pin.expert] or (
+            bool(self._discarding) and any(pin in pins for pins in self._discarding.values())
+        )
+
+    def add_saved_copies(self, added: Sequence[Reports], holders: Iterable[str]) -> None:
+        """`added` are of one expert's unknown pins, each with the reports of its author and of `holders`."""
+        pins = list(map(_get_pin, added))
+        self._contributions[pins[0].expert].update(zip(pins, added, strict=True))
+        for pin in pins:
+            self.pins_by_clinic[pin.clinic].add(pin)
+        for holder in holders:
+            self._index_copies(holder, added)
+
+    def _index_copies(self, holder: str, added: Sequence[Reports]) -> None:
         self.pins_by_clinic[holder].update(map(_get_pin, added))
         for reports in added if holder in self._fleet.capacities else ():
-            self._set_size(holder, reports.pin, size)
-        return added
+            self._set_size(holder, reports.pin, reports.size)
 
     def _open_reports(self, clinic: str, pin: Pin) -> Reports | None:
         """Return None if a report of `clinic` does not count."""
@@ -172,6 +190,8 @@ class Holdings:
 
     def handle_discarded(self, clinic: str, pins: Iterable[Pin]) -> None:
         self._discarding[clinic].difference_update(pins)
+        if not self._discarding[clinic]:
+            del self._discarding[clinic]
 
     def get_reports(self, pin: Pin) -> Reports:
         return self._get_table(pin).get(pin) or Reports(pin)
@@ -233,16 +253,34 @@ class Holdings:
     def _remove_obsolete_pins(self, expert: int, released: dict[str, list[Pin]]) -> None:
         retained = self.list_retained_digests(expert)
         in_use = set().union(*(digests for other, digests in self.inputs_in_use.values() if other == expert))
-        candidates = [pin for pin in self._contributions[expert] if pin.digest not in in_use]
-        candidates += [
+        contributions = [pin for pin in self._contributions[expert] if pin.digest not in in_use]
+        versions = [
             pin for pin in self._versions[expert] if pin.digest not in retained and pin.digest not in in_use
         ]
-        for pin in filter(self._is_obsolete, candidates):
+        obsolete = self._filter_obsolete_contributions(expert, contributions)
+        for pin in obsolete + list(filter(self._is_obsolete, versions)):
             for clinic in self._remove_pin(pin):
                 released[clinic].append(pin)
         for clinic, pin in self._list_duplicate_pins(expert):
             self._remove_report(clinic, pin)
             released[clinic].append(pin)
+
+    def _filter_obsolete_contributions(self, expert: int, pins: list[Pin]) -> list[Pin]:
+        state = self._state
+        needed = [
+            item for key in state.list_lineages(expert) for item in state.lineages[key].pending.values()
+        ]
+        digests = {item.record.digest for item in needed + state.get_blob_table(expert).list_contributions()}
+        # A merged contribution has no pending digest, which spares the search for its identity.
+        return [
+            pin
+            for pin in pins
+            if (
+                self._is_obsolete(pin)
+                if pin.digest in digests
+                else state.is_identity_used(pin.clinic, expert, pin.base_version) is not False
+            )
+        ]
 
     def _set_size(self, clinic: str, pin: Pin, size: int) -> None:
         self._fleet.held_bytes[clinic] += size - self._sizes[clinic].pop(pin, 0)

@@ -6,15 +6,13 @@ from typing import NamedTuple, TypeVar
 
 from peermoe.coordinator.core.fleet import Fleet
 from peermoe.ledger.domains import DomainIndex
-from peermoe.masking.shares import ALL_SEEDS, get_share_seeds
+from peermoe.masking.shares import ALL_SEEDS
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.transport.endpoint import Peer
 
 T = TypeVar("T")
 # By clinic, the bit mask of its seeds.
 Keepers = Mapping[str, int]
-
-_ALL_SHARES = sorted(map(get_share_seeds, range(SHARE_COUNT)))
 
 
 class KeyUpdate(NamedTuple):
@@ -66,32 +64,6 @@ def count_seed_copies(keepers: Keepers, get_domain: Callable[[str], Hashable] = 
 def survives_one_failure(keepers: Keepers, get_domain: Callable[[str], Hashable] = str) -> bool:
     """Whether the other keepers can unmask after the loss of any one domain."""
     return count_seed_copies(keepers, get_domain) == 2 * SHARE_COUNT
-
-
-class GroupHolders:
-    """Decides once for a group whether its holders protect a contribution without its author.
-
-    Valid until a member's state changes.
-    """
-
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
-        self._holders: dict[frozenset[str], tuple[str, ...]] = {}
-
-    def find_holders(self, reports: Keepers, author: str) -> tuple[str, ...]:
-        """Return the holders of record if three staying peers in three domains have the three shares."""
-        shares = dict(reports)
-        shares.pop(author, None)
-        # The rules are symmetric in the shares, so it does not matter which holder has which.
-        if sorted(shares.values()) != _ALL_SHARES:
-            return ()
-        if (holders := self._holders.get(key := frozenset(shares))) is None:
-            fleet = self._fleet
-            keepers = list_live_keepers(fleet, shares, author)
-            is_staying = not any(fleet.members[name].is_leaving for name in keepers)
-            is_protected = is_staying and survives_one_failure(keepers, fleet.domains.get_domain)
-            holders = self._holders[key] = fleet.domains.choose_holders(list(keepers)) if is_protected else ()
-        return holders
 
 
 class KeyDirectory:

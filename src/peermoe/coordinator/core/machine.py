@@ -18,6 +18,7 @@ from peermoe.coordinator.core.cohorts import describe_cohorts, renumber_heads, r
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.fleet import Member, PendingRevocation
 from peermoe.coordinator.core.repair import Repairer
+from peermoe.coordinator.core.report_counts import ReportCounts
 from peermoe.coordinator.core.saves import SaveTracker
 from peermoe.coordinator.core.scheduler import Scheduler
 from peermoe.coordinator.core.surplus import SurplusCollector
@@ -76,8 +77,12 @@ class CoordinatorMachine:
         self._surplus = SurplusCollector(self._context, self._repairer)
         self._effects: list[events.Effect] = []
         self._saves = SaveTracker(
-            self._context, self._handle_decided_contribution, self._scheduler.merges.is_folding
+            self._context,
+            self._handle_decided_contribution,
+            self._handle_saved_group,
+            self._scheduler.merges.is_folding,
         )
+        self._report_counts = ReportCounts(self._context)
         self._repaired_at = now
         self._has_lost_holder = False
         self._shared_weights: events.SharedWeightsComputed | None = None
@@ -159,13 +164,15 @@ class CoordinatorMachine:
         self._fleet.now = now
 
     def _flush_output(self) -> None:
-        self._saves.save_contributions(self._scheduler.round)
+        has_due_saves = self._saves.save_contributions(self._scheduler.round)
         self._commit_shared_weights()
         if self._has_lost_holder and self._scheduler.round:
             for author, expert in self._scheduler.round.reassign_holders():
                 self._saves.replace_holders(author, expert)
         self._has_lost_holder = False
         self._scheduler.advance_round()
+        if self._scheduler.round:
+            self._report_counts.update_counts(self._scheduler.round)
         merging_lineages, phase = self._scheduler.merges.list_merging_lineages(), self._scheduler.get_phase()
         # No round waits for the release of pins, so it is deferred until the merges are served.
         if not merging_lineages and phase != "serving":
@@ -189,8 +196,10 @@ class CoordinatorMachine:
             phase in ("saving", "merging"),
             current.filter_saved if current else set,
         )
-        output, has_further_work = self._context.outbox.take_output(), bool(current and current.has_due_seals)
-        self._effects.append(events.Commit(output, self._closed_round, has_further_work))
+        has_further_work = has_due_saves or bool(current and current.has_due_seals)
+        self._effects.append(
+            events.Commit(self._context.outbox.take_output(), self._closed_round, has_further_work)
+        )
         self._closed_round = None
         if self._scheduler.match_reports is not None and not self._is_deciding_cohorts:
             self._is_deciding_cohorts = True
@@ -563,7 +572,16 @@ class CoordinatorMachine:
 
     def _handle_decided_contribution(self, clinic: str, message: control.Declare, is_saved: bool) -> None:
         if is_saved:
-            member = self._fleet.members[clinic]
-            member.saved_round, member.is_stalled = self._state.round_number, False
+            self._record_saves([clinic])
         if self._scheduler.round:
             self._scheduler.round.handle_decided_contribution(clinic, message, is_saved)
+
+    def _handle_saved_group(self, lineage: int, authors: list[str]) -> None:
+        self._record_saves(authors)
+        if self._scheduler.round:
+            self._scheduler.round.handle_saved_group(lineage, authors)
+
+    def _record_saves(self, authors: Iterable[str]) -> None:
+        round_number = self._state.round_number
+        for member in map(self._fleet.members.__getitem__, authors):
+            member.saved_round, member.is_stalled = round_number, False

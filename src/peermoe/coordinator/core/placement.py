@@ -311,6 +311,12 @@ class Placement:
     def list_group_members(self, lineage: int) -> list[set[str]]:
         return [group.members for group in self._groups.get(lineage, ())]
 
+    def iterate_assigned_groups(self) -> Iterator[tuple[int, set[str], list[str]]]:
+        """Yield the lineage, this round's authors and the holders of each group that has any."""
+        for lineage, groups in self._groups.items():
+            if lineage != SHARED and lineage in self._state.lineages:
+                yield from ((lineage, group.active, group.holders) for group in groups if group.active)
+
     def list_first_holders(self, lineage: int) -> list[str]:
         """Return the lineage's roots, or the holders of the shared parts."""
         group = self._groups[lineage][0] if self._groups[lineage] else self._add_group(lineage)

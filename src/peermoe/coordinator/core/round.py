@@ -25,6 +25,7 @@ from peermoe.transport.endpoint import Peer
 _MAX_MISSED_ROUND_COUNT = 2
 # The share is above the tenth of the clinics with which the straggler timer starts.
 _TAIL_SHARE, _MIN_TAIL_COUNT = 0.125, 64
+_MIN_CLINICS_PER_OPEN = 5
 _MAX_TRAINING_S = 1800.0
 # After this many contributions, the plans of the longest merges leave before further lineages are sealed.
 _MAX_SEALED_COUNT = 1500
@@ -349,6 +350,13 @@ class Round:
                 if base_version != head.number:
                     entry.stale_authors[format_contribution_id(clinic, expert, base_version)] = clinic
 
+    def handle_saved_group(self, lineage: int, authors: Iterable[str]) -> None:
+        entry, elapsed_s = self._lineages[lineage], self.elapsed_s
+        for clinic in authors:
+            if participant := self.participants.get(clinic):
+                self._stop_awaiting_save(clinic, participant, entry)
+                participant.result.saved_s = elapsed_s
+
     def is_in_tail(self, reported_count: int) -> bool:
         """Whether the time of each further save may decide a seal, once `reported_count` more are saved."""
         expected_count, decided_count = self.count_contributions()
@@ -358,6 +366,14 @@ class Round:
             or len(self.list_awaited_clinics(self._saving)) <= _TAIL_SHARE * len(self.participants)
             or self._fleet.now >= self.seal_deadline
         )
+
+    def has_few_open_saves(self) -> bool:
+        """Whether the straggler timer is about to need every report."""
+        return _MIN_CLINICS_PER_OPEN * len(self.list_awaited_clinics(self._saving)) <= len(self.participants)
+
+    def has_most_intents(self) -> bool:
+        awaited_count = len(self.list_awaited_clinics(self._awaiting_intent))
+        return awaited_count <= _TAIL_SHARE / 2 * len(self._fleet.members)
 
     def list_awaited_authors(self, lineage: int, members: Set[str]) -> set[str]:
         entry = self._collecting.get(lineage)

@@ -1,20 +1,18 @@
 """Turns an author's declaration and two holders' reports into a saved contribution.
 
-The saves of a group share one choice of holders, one check of the ledger's rules and one stored record.
+In a large round, most saves take the shorter path of `complete_saves.py`.
 """
 
-import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Sequence
-from functools import lru_cache
-from typing import NamedTuple, TypeVar
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
+from peermoe.coordinator.core.complete_saves import intern_value, round_norm, save_complete_contributions
 from peermoe.coordinator.core.context import Context
 from peermoe.coordinator.core.group_buffer import BufferedGroup, GroupBuffer, SavingRound
 from peermoe.coordinator.core.holdings import Reports
 from peermoe.coordinator.core.keepers import (
-    GroupHolders,
     Keepers,
     choose_masked_holders,
     list_live_keepers,
@@ -33,27 +31,15 @@ from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import Declaration, Declare, Held, HeldGroup, Holders, Receipt, Refusal
 
-T = TypeVar("T")
-
 # Status reports this many consecutive refusals of a trainer's contributions to one expert.
 _MIN_REPORTED_REFUSAL_COUNT = 3
+# Of the buffered declarations in one flush. A large fleet's pause between flushes is longer too.
+_MAX_FLUSHED_COUNT = 1500
 
 
 def get_pending_pin(pending: Pending) -> Pin:
     record = pending.record
     return Pin(record.expert, record.base_version, record.digest, record.clinic)
-
-
-def _round_norm(norm: float) -> float:
-    """Keep 11 significant bits. Full precision would take a seventh of the compressed ledger."""
-    mantissa, exponent = math.frexp(norm)
-    return math.ldexp(round(mantissa * 2048), exponent - 11)
-
-
-@lru_cache(maxsize=1 << 13)
-def _intern_value(value: T) -> T:
-    """Return an earlier equal object. A group's records then share their strings, which stay in the cache."""
-    return value
 
 
 class _Save(NamedTuple):
@@ -69,13 +55,16 @@ class SaveTracker:
         self,
         context: Context,
         on_decided: Callable[[str, Declare, bool], None],
+        on_group_saved: Callable[[int, list[str]], None],
         is_folding: Callable[[int], bool],
     ) -> None:
-        """`on_decided(clinic, message, is_saved)` follows each save or refusal."""
+        """`on_decided(clinic, message, is_saved)` follows each save or refusal, except that
+        `on_group_saved(lineage, authors)` follows a group's saves on the head for the open round."""
         self._context = context
         self._state = context.state
         self._holdings = context.holdings
         self._on_decided = on_decided
+        self._on_group_saved = on_group_saved
         self._is_folding = is_folding
         self._declarations: dict[str, dict[Pin, Declare]] = defaultdict(dict)
         # Those that the next flush may be able to save.
@@ -151,7 +140,7 @@ class SaveTracker:
 
     def _add_group(self, holder: str, group: HeldGroup) -> None:
         for reports in self._holdings.add_group(holder, group):
-            if len(reports) >= 2:
+            if len(reports) > 2 or (len(reports) == 2 and reports.pin.clinic not in reports):
                 self._candidates[reports.pin] = reports
 
     def handle_lost(self, clinic: str, pins: list[Pin]) -> None:
@@ -191,25 +180,41 @@ class SaveTracker:
         self._buffer.forget_clinic(clinic)
         self._context.keys.forget_session(clinic)
 
-    def save_contributions(self, current: SavingRound | None) -> None:
-        for group in self._buffer.list_due_groups(current):
-            self._buffer.release_group(group)
-            # The group's objects are still in the CPU's cache.
-            self._save_candidates()
-        self._save_candidates()
+    def save_contributions(self, current: SavingRound | None) -> bool:
+        """Return whether due groups are left for the next flush, so that this one blocks no timer."""
+        groups = self._buffer.list_due_groups(current)[::-1]
+        remaining_count = max(_MAX_FLUSHED_COUNT, len(self._context.fleet.members))
+        while groups and remaining_count > 0:
+            remaining_count -= len(groups[-1].declarations)
+            self._save_complete_contributions(groups[-1])
+            self._buffer.release_group(groups.pop())
+        candidates, self._candidates = self._candidates, {}
+        self._save_contributions(candidates.values())
+        return bool(groups)
 
-    def _save_candidates(self) -> None:
-        if candidates := self._candidates:
-            self._candidates = {}
-            self._save_contributions(candidates.values())
+    def _save_complete_contributions(self, group: BufferedGroup) -> None:
+        is_open = group.lineage in self._state.lineages and not self._is_folding(group.lineage)
+        if is_open and (authors := save_complete_contributions(self._context, group, self._is_redeclared)):
+            expert = self._state.lineages[group.lineage].expert
+            for author in authors if self._refusal_counts else ():
+                self._refusal_counts.pop((author, expert), None)
+            self._on_group_saved(group.lineage, authors)
 
-    def _save_contributions(self, candidates: Collection[Reports]) -> None:
-        estimates = estimate_norms([reports.sketches for reports in candidates])
-        groups, group_holders = defaultdict(list), GroupHolders(self._context.fleet)
-        for reports, estimate in zip(candidates, estimates, strict=True):
-            declarations = self._declarations.get(reports.pin.clinic)
-            message = declarations.get(reports.pin) if declarations else None
-            if message and (save := self._create_save(reports, message, estimate, group_holders)):
+    def _is_redeclared(self, pin: Pin) -> bool:
+        waiting = self._declarations.get(pin.clinic)
+        return any(other.expert == pin.expert for other in waiting) if waiting else False
+
+    def _save_contributions(self, candidates: Iterable[Reports]) -> None:
+        declared = [
+            (reports, message)
+            for reports in candidates
+            if (waiting := self._declarations.get(reports.pin.clinic))
+            and (message := waiting.get(reports.pin))
+        ]
+        estimates = estimate_norms([reports.sketches for reports, _ in declared]) if declared else []
+        groups = defaultdict(list)
+        for (reports, message), estimate in zip(declared, estimates, strict=True):
+            if save := self._create_save(reports, message, estimate):
                 if save.record.is_external:
                     # The next candidate may be the same delta at another clinic.
                     self._append_saves([save])
@@ -218,22 +223,16 @@ class SaveTracker:
         for saves in groups.values():
             self._append_saves(saves)
 
-    def _create_save(
-        self, reports: Reports, message: Declare, estimate: float | None, group_holders: GroupHolders
-    ) -> _Save | None:
+    def _create_save(self, reports: Reports, message: Declare, estimate: float | None) -> _Save | None:
         pin, declaration, fleet = reports.pin, message.declaration, self._context.fleet
         # Lookups with the fleet's own object of the name compare no characters.
-        member, masking, norm = fleet.members[pin.clinic], declaration.masking, reports.norm
-        author = member.name
+        author, masking, norm = fleet.members[pin.clinic].name, declaration.masking, reports.norm
         lineage = self._state.get_lineage(author, pin.expert)
         if masking:
             # During a fold, the author repeats its declaration, which the fold's outcome then decides.
             if estimate is None or self._is_folding(lineage):
                 return None
-            if holders := group_holders.find_holders(reports, author):
-                is_exposed = member.is_leaving or not member.is_live
-            else:
-                holders, is_exposed = self._choose_keepers(reports, message)
+            holders, is_exposed = self._choose_keepers(reports, message)
         elif declaration.is_external and fleet.now < self._context.draining_until:
             # The author repeats its declaration. Otherwise API clients could keep a replacement waiting.
             return None
@@ -258,18 +257,18 @@ class SaveTracker:
             expert=pin.expert,
             lineage=lineage,
             base_version=pin.base_version,
-            base_digest=_intern_value(declaration.base_digest),
+            base_digest=intern_value(declaration.base_digest),
             digest=pin.digest,
             holders=holders,
             example_count=declaration.example_count,
             is_external=declaration.is_external,
-            norm=_round_norm(norm),
-            masking=_intern_value(masking),
+            norm=round_norm(norm),
+            masking=intern_value(masking),
         )
         return _Save(record, pin, message, is_exposed)
 
     def _choose_keepers(self, reports: Reports, message: Declare) -> tuple[tuple[str, ...], bool]:
-        """Return the holders of record, if any, and `is_exposed`, for a save that counts on its author."""
+        """Return the holders of record, if any, and `is_exposed`."""
         fleet, pin = self._context.fleet, reports.pin
         keepers = list_live_keepers(fleet, reports, pin.clinic)
         is_protected = survives_one_failure(keepers, fleet.domains.get_domain)
