@@ -45,8 +45,8 @@ PUBLIC_FIELDS = {
 }
 # No note determines the answers to these calls.
 PUBLIC_CALLS = (
-    "Admit Append ConfirmSession ConvertVersions Fetch IdentifyBatch PrependHistory ProbeHolder Promise "
-    "ReadBatches Reduce ReleaseLease RenewLease Store SumMasks SumSeeds"
+    "Admit Append ConfirmSession ConvertVersions Fetch FetchBatch IdentifyBatch PrependHistory "
+    "ProbeHolder Promise ReadBatches Reduce ReleaseLease RenewLease Store SumMasks SumSeeds"
 )
 
 
