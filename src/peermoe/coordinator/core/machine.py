@@ -138,7 +138,10 @@ class CoordinatorMachine:
             case events.SharedWeightsComputed():
                 self._shared_weights, placement = event, self._context.placement
                 names = placement.list_first_holders(SHARED)
-                names = self._fleet.domains.spread_names(names + placement.choose_further_peers(3, names))
+                names = names + placement.choose_further_peers(3, names)
+                # A holder's last free space is reserved for the result of a merge, which may run meanwhile.
+                names.sort(key=lambda name: not self._fleet.has_space(name, 2))
+                names = self._fleet.domains.spread_names(names)
                 candidates = self._fleet.list_peers(names)
                 self._effects.append(events.PlaceSharedWeights(candidates))
             case events.SharedStepEnded():
