@@ -122,6 +122,7 @@ def test_start_offers_the_consent_if_most_witnesses_have_another_fork(network, h
     assert all(get_position(node).last_epoch == 1 for node in images)
     epoch = give_consent(network).epoch
     network.run_until(lambda: all(get_position(node).last_epoch == epoch for node in hosts), 60)
+    network.run_until(lambda: not find_active(network).service.list_ledger_gaps(), 60)
 
 
 def test_ledger_that_needs_a_witness_of_another_fork_resumes_when_its_own_returns(network):
