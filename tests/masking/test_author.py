@@ -6,8 +6,9 @@ from peermoe.blobs.messages import Priority
 from peermoe.clinic.core import author
 from peermoe.clinic.core.author import Fsync, Mask, Release, Upload
 from peermoe.clinic.key_shares import encode_own_copy, read_key_share, read_own_copy
+from peermoe.durations import POLL_S
 from peermoe.ledger.records import Masking
-from peermoe.protocol.control import Assignment, Declaration, Holders, Receipt
+from peermoe.protocol.control import MAX_RECEIPT_DELAY_S, Assignment, Declaration, Holders, Receipt
 from peermoe.transport.endpoint import Peer
 
 DECLARATION = Declaration(0, 0, "a" * 64, "b" * 64, 10)
@@ -103,6 +104,16 @@ def test_two_holders_with_one_share_get_different_ones_if_the_others_refuse():
     node.core.step(author.Uploaded(node.submission, 2, ["a", "d"]), 0.0)
     (effect,) = node.send_holders("abcd")
     assert list(effect.holder_keys) == list("adbc")
+
+
+def test_two_holders_with_one_share_do_not_wait_for_a_receipt():
+    node = create_uploaded_author()
+    node.core.step(author.Uploaded(node.submission, 2, ["a", "b"]), 0.0)
+    assert node.core.due_at > MAX_RECEIPT_DELAY_S
+    node.core.step(author.Uploaded(node.submission, 2, ["a", "d"]), 0.0)
+    assert node.core.due_at <= POLL_S
+    (effect,) = node.core.step(author.Tick(node.core.due_at), POLL_S)
+    assert effect.message.needs_holders
 
 
 def test_a_running_upload_is_masked_again_only_if_it_cannot_be_saved():

@@ -563,6 +563,10 @@ class AuthorCore:
             submission.failed_attempt_count = 0
             # A large fleet's repeated declarations would add to the backlog that delays their receipts.
             timeout_s = self._answer_delay_s + MAX_RECEIPT_DELAY_S
+            stored = [peer for peer in submission.candidates if peer.name in submission.holder_names]
+            if self._lacks_two_shares(submission, stored):
+                # A substitute has answered. Unless the other forward succeeds, no receipt can follow.
+                timeout_s = min(timeout_s, self._upload_timeout.compute_timeout_s(), POLL_S)
             submission.due_at = self._now + (POLL_S if submission.declaration.is_external else timeout_s)
             return
         submission.failed_attempt_count += 1
