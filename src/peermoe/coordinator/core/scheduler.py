@@ -158,6 +158,9 @@ class Scheduler:
 
     def is_at_peak(self) -> bool:
         """Whether a large fleet's round has just opened, and needs the coordinator's CPU time."""
+        if self._state.retention_limit is not None:
+            # Its merges may wait for the space of surplus copies.
+            return False
         max_peak_s = _PEAK_S_PER_CLINIC * len(self._fleet.members)
         return bool(self.round and not self._closing and self.round.elapsed_s < max_peak_s)
 
