@@ -14,6 +14,7 @@ from peermoe.blobs.messages import Fetch
 from peermoe.blobs.store import Digest
 from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
+from peermoe.coordinator.head_frames import HeadFrames, share_encoded_heads
 from peermoe.coordinator.holder_confirmation import HolderConfirmation
 from peermoe.coordinator.inbox import Inbox
 from peermoe.coordinator.shared_cache import SharedWeightsCache
@@ -74,6 +75,7 @@ class Sessions:
         self._detector, self._uplink = endpoint.detector, endpoint.link.uplink
         self._wait_for_commit = wait_for_commit
         self._deferred_messages: dict[Connection, tuple[float, list[control.CoordinatorMessage]]] = {}
+        self._head_frames = HeadFrames()
         self._expansions: dict[Connection, HelloExpansion] = {}
         # The reports that have preceded each connection's Hello.
         self._paged_reports: dict[Connection, list[control.Held]] = {}
@@ -193,12 +195,13 @@ class Sessions:
             self._deferred_messages.setdefault(connection, (due_at, []))[1].extend(messages)
         else:
             _, earlier = self._deferred_messages.pop(connection, (0.0, []))
-            frame = earlier + list(map(_share_encoded_heads, messages))
-            # A round's frames stay uncompressed, because they are on its critical path.
-            is_large = type(messages[0]) is control.Welcome or control.Refusal in map(type, messages[1:])
-            connection.send_notification(
-                link.CompressedFrame(link.compress_frame(frame)) if is_large else frame
-            )
+            # Only a frame that many clinics share is compressed on a round's critical path.
+            if type(messages[0]) is control.Welcome or control.Refusal in map(type, messages[1:]):
+                content = link.compress_frame(earlier + list(map(share_encoded_heads, messages)))
+                connection.send_notification(link.CompressedFrame(content))
+            else:
+                for frame in self._head_frames.create_frames(earlier + messages):
+                    connection.send_notification(frame)
             self._uplink.write_batch()
 
     async def _describe_release(
@@ -322,18 +325,6 @@ class Sessions:
                 return
             del self._deferred_messages[connection]
             connection.send_notification(messages)
-
-
-@lru_cache(maxsize=1024)
-def _encode_head(head: control.Head) -> Any:
-    return msgspec.Raw(msgspec.msgpack.encode(head))
-
-
-def _share_encoded_heads(message: control.CoordinatorMessage) -> control.CoordinatorMessage:
-    """Every clinic receives the same heads, so each is encoded only once."""
-    if type(message) is control.Heads:
-        return control.Heads(list(map(_encode_head, message.heads)))
-    return message
 
 
 def is_output_deferrable(output: events.Output) -> bool:
