@@ -624,12 +624,16 @@ class LedgerState(msgspec.Struct, kw_only=True, dict=True):
         is_spread = self.domains.is_spread
         if not (is_spread(holders) or all(is_spread(holders, name) for name in clinics)):
             _reject_record("the holders share a domain", first)
-        for save in saves:
-            if violation := seals.describe_masking_violation(save.masking, save.clinic, save.is_external):
-                _reject_record(violation, save)
+        maskings = {save.masking: save for save in saves}
+        key_holders = {name for masking in maskings if masking for name in masking.key_holders}
+        # Saves with equal maskings differ only if their authors are among the key holders.
+        for save in [*maskings.values(), *(save for save in saves if save.clinic in key_holders)]:
+            _check_violation(
+                seals.describe_masking_violation(save.masking, save.clinic, save.is_external), save
+            )
         try:
             base = self.check_base(lineage, base_version, first.base_digest)
-            for masking in {save.masking.generation: save.masking for save in saves if save.masking}.values():
+            for masking in maskings:
                 self.check_generation(lineage, masking)
         except RefusalError as error:
             raise RuleViolationError(f"{error}: {first}") from error

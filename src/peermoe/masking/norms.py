@@ -61,8 +61,9 @@ def estimate_norms(sketch_sets: Sequence[Mapping[int, bytes]]) -> list[float | N
     halves = np.frombuffer(b"".join(pairs), "<i2").reshape(-1, 4, _PROJECTION_COUNT)
     # The next share's second mask is the one that this share lacks. The difference wraps around.
     projections = (halves[:, 0] - halves[:, 3]).astype(np.float64)
-    deviations = np.sqrt((projections * projections).mean(axis=1)) * 2.0 ** (_DROPPED_BITS - FRACTION_BITS)
-    estimates = iter((deviations / _ENTRY_DEVIATION - _MAX_ROUNDING_ERROR).tolist())
+    # In units of the lowest bit that a sketch keeps.
+    deviations = np.sqrt(np.einsum("ij,ij->i", projections, projections) / _PROJECTION_COUNT)
+    estimates = iter((_MAX_ROUNDING_ERROR * (deviations - 1)).tolist())
     return [next(estimates) if pair else None for pair in pairs]
 
 

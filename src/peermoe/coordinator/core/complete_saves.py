@@ -77,6 +77,8 @@ def save_complete_contributions(
     confirmed = [
         item for item in _iterate_confirmed(context, group, tables) if not is_redeclared(item[0].pin)
     ]
+    # A seal looks up the sources once for consecutive contributions whose holders have the same shares.
+    confirmed.sort(key=lambda item: tuple(item[2]))
     estimates = estimate_norms([sketches for _, _, sketches in confirmed])
     saves, added, suffix = [], [], format_contribution_id("", expert, head.number)
     for (reports, declaration, _), estimate in zip(confirmed, estimates, strict=True):

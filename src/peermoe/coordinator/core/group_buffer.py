@@ -37,6 +37,8 @@ class BufferedGroup:
     # By holder.
     reports: dict[str, list[HeldGroup]] = field(default_factory=dict)
     copy_count: int = 0
+    # Of confirmed contributions, as last computed.
+    due_count: float = 0.0
 
 
 class GroupBuffer:
@@ -47,9 +49,10 @@ class GroupBuffer:
         self._round_number = 0
         # No further group is buffered then.
         self._is_in_tail = True
-        # By lineage, those of the round. An entry that has left `_waiting` buffers no further message.
-        self._groups: dict[int, list[BufferedGroup]] = {}
+        # By lineage and index, those of the round. One that has left `_waiting` buffers no further message.
+        self._groups: dict[tuple[int, int], BufferedGroup] = {}
         self._waiting: dict[BufferedGroup, None] = {}
+        self._absent_names: set[str] = set()
 
     def add_declaration(self, clinic: str, message: Declare, is_ordinary: bool) -> bool:
         """Return whether it is buffered. Otherwise it follows the clinic's buffered one.
@@ -101,6 +104,10 @@ class GroupBuffer:
             for group in list(self._waiting):
                 self.release_group(group)
             self._round_number, self._groups = current.number if current else 0, {}
+        if self._absent_names != self._context.fleet.absent_names:
+            self._absent_names = set(self._context.fleet.absent_names)
+            for group in self._waiting:
+                group.due_count = 0.0
         self._round = current
         self._is_in_tail = current is None or current.is_in_tail(copy_count // SHARE_COUNT)
         return [group for group in self._waiting if self._is_in_tail or self._is_due(group)]
@@ -110,12 +117,12 @@ class GroupBuffer:
         # What the other holders have needs no replacement for an absent one.
         if fleet.now >= group.due_at or not fleet.absent_names.isdisjoint(group.reports):
             return True
-        declared_count = len(group.declarations)
-        if not (self._round and group.copy_count >= _DUE_SHARE * SHARE_COUNT * declared_count > 0):
+        confirmed_count = min(group.copy_count / SHARE_COUNT, len(group.declarations))
+        if not (self._round and confirmed_count and confirmed_count >= group.due_count):
             return False
         awaited = self._round.list_awaited_authors(group.lineage, group.members)
-        author_count = declared_count + len(awaited.difference(group.declarations))
-        return min(group.copy_count / SHARE_COUNT, declared_count) >= _DUE_SHARE * author_count
+        group.due_count = _DUE_SHARE * len(awaited.union(group.declarations))
+        return confirmed_count >= group.due_count
 
     def _find_group(self, clinic: str, expert: int) -> BufferedGroup | None:
         """Return None if the clinic has no group, or that has been released."""
@@ -123,16 +130,14 @@ class GroupBuffer:
             return None
         context = self._context
         lineage = context.state.get_lineage(clinic, expert)
-        for group in self._groups.get(lineage, ()):
-            if clinic in group.members:
-                return group if group in self._waiting else None
-        for members in () if self._is_in_tail else context.placement.list_group_members(lineage):
-            if clinic in members:
-                due_at = context.fleet.now + _MAX_DELAY_S_PER_CLINIC * len(context.fleet.members)
-                self._groups.setdefault(lineage, []).append(group := BufferedGroup(lineage, members, due_at))
-                self._waiting[group] = None
-                return group
-        return None
+        if (found := context.placement.find_group(clinic, lineage)) is None:
+            return None
+        index, members = found
+        if (group := self._groups.get((lineage, index))) is None and not self._is_in_tail:
+            due_at = context.fleet.now + _MAX_DELAY_S_PER_CLINIC * len(context.fleet.members)
+            group = self._groups[lineage, index] = BufferedGroup(lineage, members, due_at)
+            self._waiting[group] = None
+        return group if group in self._waiting else None
 
     def release_group(self, group: BufferedGroup) -> None:
         del self._waiting[group]

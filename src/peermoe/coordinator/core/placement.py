@@ -311,6 +311,11 @@ class Placement:
     def list_group_members(self, lineage: int) -> list[set[str]]:
         return [group.members for group in self._groups.get(lineage, ())]
 
+    def find_group(self, clinic: str, lineage: int) -> tuple[int, set[str]] | None:
+        """Return the index and the members of the clinic's group."""
+        group = self._memberships.get((clinic, lineage))
+        return (group.index, group.members) if group else None
+
     def iterate_assigned_groups(self) -> Iterator[tuple[int, set[str], list[str]]]:
         """Yield the lineage, this round's authors and the holders of each group that has any."""
         for lineage, groups in self._groups.items():

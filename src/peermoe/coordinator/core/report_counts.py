@@ -15,7 +15,7 @@ from peermoe.protocol.control import CollectReports
 _MIN_CLINIC_COUNT = 100
 # The other authors may be paused or slow. A count is lowered once fewer than half of them are to spare.
 _COLLECTED_SHARE, _MIN_SPARE_COUNT = 0.8, 4
-_CHECK_PERIOD_S = 0.1
+_CHECK_PERIOD_S_PER_CLINIC, _MIN_CHECK_PERIOD_S = 0.0002, 0.05
 
 
 @dataclass(slots=True)
@@ -36,19 +36,23 @@ class ReportCounts:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._round_number = 0
-        self._checked_at = 0.0
+        self._check_at = 0.0
         # Those whose holders may still be collecting.
         self._collections: list[_Collection] = []
         # By holder and base, the sum over its groups.
         self._counts: dict[str, Counter[tuple[int, int]]] = defaultdict(Counter)
 
     def update_counts(self, current: Round) -> None:
-        now = self._context.fleet.now
+        now, clinic_count = self._context.fleet.now, len(self._context.fleet.members)
         if current.number != self._round_number:
             self._round_number = current.number
             changed_names = self._start_collections()
-        elif self._collections and now - self._checked_at >= _CHECK_PERIOD_S and current.has_most_intents():
-            self._checked_at = now
+        elif (
+            self._collections
+            and current.has_most_intents()
+            and (now >= self._check_at or current.has_few_open_saves())
+        ):
+            self._check_at = now + max(_CHECK_PERIOD_S_PER_CLINIC * clinic_count, _MIN_CHECK_PERIOD_S)
             changed_names = self._lower_counts(current)
         else:
             return
