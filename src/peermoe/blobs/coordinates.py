@@ -47,6 +47,7 @@ class CoordinateLayout:
         self._ordinal_bases = {name: OrdinalBasis(*weights.shapes[name])} if name else {}
         self.shapes: dict[str, tuple[int, ...]] = {}
         self._slices: dict[str, slice] = {}
+        self._gains: dict[str, Matrix | np.float32] = {}
         self.length = 0
         for name, shape in weights.shapes.items():
             if name in self._ranks:
@@ -59,6 +60,9 @@ class CoordinateLayout:
                 self.shapes[name] = shape
                 self._slices[name] = slice(self.length, self.length + math.prod(shape))
                 self.length += math.prod(shape)
+
+    def has_basis(self, name: str) -> bool:
+        return name in self._ranks
 
     def find_basis(self, name: str, generation: int) -> Basis | None:
         """Return None for a tensor that is its own coordinates, or that has an `OrdinalBasis`."""
@@ -108,9 +112,11 @@ class CoordinateLayout:
         """Return the lengths of the basis vectors."""
         if name not in self._ranks:
             return np.float32(1)
-        axis = self._ranks[name][0]
-        sizes = count_group_sizes(get_matrix_shape(self._weights.shapes[name])[axis], self.shapes[name][axis])
-        return np.sqrt(sizes if axis else sizes[:, None])
+        if name not in self._gains:
+            axis, shape = self._ranks[name][0], get_matrix_shape(self._weights.shapes[name])
+            sizes = count_group_sizes(shape[axis], self.shapes[name][axis])
+            self._gains[name] = np.sqrt(sizes if axis else sizes[:, None])
+        return self._gains[name]
 
 
 def multiply_factors(tensor: Vector | Factors) -> Vector:

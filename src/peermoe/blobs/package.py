@@ -5,7 +5,6 @@ own package. See docs/protocol.md.
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
 from functools import partial
 from typing import Any, Final, NamedTuple
 
@@ -14,7 +13,7 @@ import numpy as np
 
 from peermoe.blobs.blocks import NO_BLOCKS, Blocks, encode_blocks
 from peermoe.blobs.codec import FLOAT32, LOW_RANK, Buffer, get_encoding
-from peermoe.blobs.coordinates import multiply_factors
+from peermoe.blobs.coordinates import CoordinateLayout, multiply_factors
 from peermoe.blobs.float_environment import use_default_float_environment
 from peermoe.blobs.released import Seed
 from peermoe.blobs.sections import (
@@ -32,8 +31,8 @@ from peermoe.blobs.store import compute_digest
 from peermoe.blobs.update_codec import UpdateCodec, UpdateSum
 from peermoe.blobs.weights_digest import InitialTensors as InitialTensors
 from peermoe.blobs.weights_digest import compute_weights_digest, write_initial_tensor
-from peermoe.model.basis import Basis, VersionTensors
-from peermoe.model.factors import FactoredMatrix, Factors, Matrix
+from peermoe.model.basis import VersionTensors
+from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.protocol import Vector
 
 _STEP_MAGIC: Final = b"PMOESTEP"
@@ -205,7 +204,7 @@ class PackageCodec:
     def view_tensors(self, expert: int, package: Buffer, initial: dict[str, Any]) -> VersionTensors | None:
         """Return the weights, to rounding, with each FactoredMatrix of `initial` still factored.
 
-        Overwrites `initial`. Returns None if the package has no such form.
+        Overwrites `initial`, but no read-only array of it. Returns None if the package has no such form.
         """
         if not read_weights_digest(package):
             return None
@@ -228,16 +227,21 @@ class PackageCodec:
             own_layers = layers if name in layout.shapes else []
             change = changes.get(name)
             if isinstance(tensor, FactoredMatrix):
-                terms: list[Callable[[], Factors]] = [
-                    partial(_build_factors, basis, layout.read_tensor(name, vector))
-                    for generation, vector in own_layers
-                    if (basis := layout.find_basis(name, generation))
-                ]
-                if dense is not None or len(terms) < len(own_layers) or isinstance(change, np.ndarray):
+                if dense is not None or isinstance(change, np.ndarray):
                     return None
+                if own_layers and not layout.has_basis(name):
+                    return None
+                # A personal fit may read only an expert's other tensors.
+                terms: list[Callable[[], Factors]] = [
+                    partial(_build_factors, layout, name, *layer) for layer in own_layers
+                ]
                 if terms := terms + ([change] if change else []):
-                    initial[name] = replace(tensor, decode_factors=partial(_concatenate_factors, terms))
+                    initial[name] = tensor.add_factors(partial(_concatenate_factors, terms))
                 continue
+            if not tensor.flags.writeable:
+                if not own_layers and change is None and dense is None and name not in buffers:
+                    continue
+                initial[name] = tensor = tensor.copy()
             for generation, vector in own_layers:
                 layout.add_tensor(name, vector, generation, tensor)
             released = multiply_factors(change()) if callable(change) else change
@@ -384,7 +388,9 @@ def _attach_snapshot(state: _State, snapshot: Snapshot) -> _Package:
     return _Package(msgspec.structs.replace(state, snapshot_digest=compute_digest(encoded)), encoded)
 
 
-def _build_factors(basis: Basis, coordinates: Matrix) -> Factors:
+def _build_factors(layout: CoordinateLayout, name: str, generation: int, vector: Vector) -> Factors:
+    basis, coordinates = layout.find_basis(name, generation), layout.read_tensor(name, vector)
+    assert basis
     matrix = basis.build_matrix()
     return Factors(coordinates, matrix) if basis.axis else Factors(matrix.T, coordinates)
 

@@ -46,6 +46,12 @@ class FactoredMatrix:
     def __len__(self) -> int:
         return self.shape[0]
 
+    def add_factors(self, decode_factors: Callable[[], Factors]) -> "FactoredMatrix":
+        """`self` must have none. `dataclasses.replace` takes four times as long."""
+        return FactoredMatrix(
+            self.shape, self.create_codes, self.code_scale, decode_factors, self.multiply_initial
+        )
+
     def list_row_blocks(self) -> list[slice]:
         step = max(1, _MAX_GENERATED_BYTES // (4 * self.shape[1]))
         return [slice(start, min(start + step, len(self))) for start in range(0, len(self), step)]

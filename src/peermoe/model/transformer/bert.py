@@ -52,15 +52,23 @@ class _Description:
     """The addresses of some layers' weights and of their gradients, which it keeps alive."""
 
     def __init__(
-        self, indices: range, parameters: Mapping[str, Any], weights: LayerWeights, is_training: bool
+        self,
+        indices: range,
+        parameters: Mapping[str, Any],
+        weights: LayerWeights,
+        is_training: bool,
+        first_layers: Sequence[kernels.Layer] = (),
     ) -> None:
+        """`first_layers` are those of another description, and replace as many of `indices`."""
         self.is_training, self.max_rank = is_training, 0
         # A matrix's is that of its left factor, transposed.
         self.gradients: dict[str, Tensor] = {}
         self._parameters, self._factors = {**parameters, **weights.parameters}, weights.factors
         self._pretrained, self._arrays = parameters, list[Tensor]()
         self.layers = (kernels.Layer * len(indices))()
-        for layer, prefix in zip(self.layers, (f"{LAYER_PREFIX}{index}." for index in indices), strict=True):
+        self.layers[: len(first_layers)] = list(first_layers)
+        for position in range(len(first_layers), len(indices)):
+            layer, prefix = self.layers[position], f"{LAYER_PREFIX}{indices[position]}."
             layer.linears[:] = [self._describe_linear(prefix + name) for name in kernels.LINEAR_NAMES]
             layer.norms[:] = [self._describe_norm(prefix + name) for name in kernels.NORM_NAMES]
 
@@ -106,18 +114,21 @@ class _Description:
 class BertLayers:
     """Thread-safe. A note's result is the same, bit for bit, in any batch."""
 
-    def __init__(self, model: Any) -> None:
+    def __init__(self, model: Any, lower_layer_count: int) -> None:
         self._embeddings, self._head_count = model.embeddings, model.config.num_attention_heads
         self._epsilon = model.config.layer_norm_eps
         self.parameters: dict[str, Any] = {
             LAYER_PREFIX + name: kernels.PackedMatrix(tensor.numpy()) if tensor.ndim == 2 else tensor.data
             for name, tensor in model.encoder.layer.named_parameters()
         }
+        self._lower = _Description(
+            range(lower_layer_count), self.parameters, LayerWeights({}, {}, False), False
+        )
 
-    def compute_states(self, notes: Sequence[Windows], layers: range) -> list[Windows]:
-        description, result = self._describe_layers(layers, LayerWeights({}, {}, False), False), []
+    def compute_states(self, notes: Sequence[Windows]) -> list[Windows]:
+        result = []
         for rows in _split_notes(notes):
-            states, _ = self._run_forward(notes[rows], description)
+            states, _ = self._run_forward(notes[rows], self._lower)
             windows = iter(torch.from_numpy(states).split([len(w) for note in notes[rows] for w in note]))  # type: ignore[no-untyped-call]
             result += [[next(windows) for _ in note] for note in notes[rows]]
         return result
@@ -141,7 +152,8 @@ class BertLayers:
         return {name: tensor.numpy().T for name, tensor in description.gradients.items()}
 
     def _describe_layers(self, layers: range, weights: LayerWeights, is_training: bool) -> _Description:
-        return _Description(layers, self.parameters, weights, is_training)
+        first_layers = () if layers.start else self._lower.layers[:]
+        return _Description(layers, self.parameters, weights, is_training, first_layers)
 
     def _run_forward(
         self, notes: Sequence[Windows], description: _Description

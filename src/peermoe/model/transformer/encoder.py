@@ -38,8 +38,8 @@ _MAX_WINDOW_COUNT: Final = 8
 _MAX_TEXT_LENGTH: Final = 16 * _WINDOW_LENGTH * _MAX_WINDOW_COUNT
 # With padding. Larger batches are no faster, and the allocator would map each of their arrays anew.
 _MAX_BATCH_TOKEN_COUNT: Final = 320
-# Of the features of `_PROBE_TEXTS`. The kernels' rounding gives MiniLM 0.0005.
-_MAX_RELATIVE_ERROR: Final = 0.01
+# Relative to the features of `_PROBE_TEXTS`. Rounding gives MiniLM, BERT and RoBERTa about 0.001.
+_MAX_KERNEL_ERROR: Final = 0.01
 _PROBE_TEXTS: Final = ("fever", "fell from a ladder, and has pain in the left wrist")
 
 
@@ -134,8 +134,9 @@ class Encoder:
                 for name, module in layers[index].named_modules()
                 if isinstance(module, nn.Linear)
             ]
-            self._bert = bert.BertLayers(self._model) if bert.has_kernels(self._model.config) else None
-            if self._bert:
+            self._bert = None
+            if bert.has_kernels(self._model.config):
+                self._bert = bert.BertLayers(self._model, self._upper_layers.start)
                 self.parameters = {name: self._bert.parameters[name] for name in self.parameters}
             else:
                 for module in nn.ModuleList(layers[: self._upper_layers.start]).modules():
@@ -199,8 +200,11 @@ class Encoder:
         self._returns_tuple = isinstance(outputs[0], tuple)
         weights = LayerWeights(self.parameters, {}, False)
         features = self.compute_features(self.compute_states(notes, False), weights)
-        errors = (features - torch.stack(expected)).norm(dim=1) / features.norm(dim=1)
-        if not (self.matrix_names and errors.max() <= _MAX_RELATIVE_ERROR):
+        if self._bert:
+            is_close = bool((features - torch.stack(expected)).norm() <= _MAX_KERNEL_ERROR * features.norm())
+        else:
+            is_close = torch.allclose(features, torch.stack(expected), 1e-3, 1e-3)
+        if not (self.matrix_names and is_close):
             raise ValueError("its upper layers cannot be run apart from the lower ones")
         return features.shape[1]
 
@@ -222,7 +226,7 @@ class Encoder:
     @torch.no_grad()
     def compute_states(self, notes: Sequence[Windows], uses_bfloat16: bool) -> list[Windows]:
         if self._bert:
-            return self._bert.compute_states(notes, range(self._upper_layers.start))
+            return self._bert.compute_states(notes)
         windows = list(chain.from_iterable(notes))
         layers, weights = range(self._upper_layers.start), LayerWeights({}, {}, uses_bfloat16)
         states: dict[int, Tensor] = {}

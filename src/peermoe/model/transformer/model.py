@@ -1,7 +1,7 @@
 """The transformer's spec, its initial weights and its trainers."""
 
 from collections.abc import Mapping, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final
 
@@ -12,7 +12,7 @@ from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
 from peermoe.model.privacy import PrivacySettings, create_budget
-from peermoe.model.protocol import SHARED, ModelSpec, Rank, Tensors, Trainer
+from peermoe.model.protocol import SHARED, ModelSpec, Rank, Tensors, Trainer, Vector
 from peermoe.model.transformer import initial_head, private_gradient, share
 from peermoe.model.transformer.files import find_encoder_files
 from peermoe.model.transformer.options import (
@@ -129,14 +129,14 @@ class TransformerModel:
     def _create_weights(self, expert: int, is_factored: bool) -> dict[str, Any]:
         shapes = self.spec.shared_shapes if expert == SHARED else self.spec.expert_shapes
         tensors: dict[str, Any] = {
-            name: _view_zeros(tuple(shape))
-            if is_factored and name.startswith(LAYER_PREFIX) and len(shape) == 2
+            name: _view_zeros(tuple(shape), name.startswith(LAYER_PREFIX) and len(shape) == 2)
+            if is_factored
             else np.zeros(shape, np.float32)
             for name, shape in shapes.items()
         }
         if expert != SHARED:
             # An equal bias for all labels changes no prediction, but gives each expert its own digest.
-            tensors[HEAD_BIAS] += np.float32(expert * builtin.INITIAL_SCALE)
+            tensors[HEAD_BIAS] = tensors[HEAD_BIAS] + np.float32(expert * builtin.INITIAL_SCALE)
         return tensors
 
     def create_trainer(self, clinic: str) -> Trainer:
@@ -150,7 +150,12 @@ class TransformerModel:
         return trainer_type(self.spec, clinic, self._composer)
 
 
-def _view_zeros(shape: tuple[int, ...]) -> FactoredMatrix:
+@cache
+def _view_zeros(shape: tuple[int, ...], is_factored: bool) -> FactoredMatrix | Vector:
+    """All experts share the result. Most of a routed expert's tensors never change."""
+    if not is_factored:
+        (zeros := np.zeros(shape, np.float32)).flags.writeable = False
+        return zeros
     return FactoredMatrix(
         shape, lambda start, stop: np.zeros((stop - start, shape[1]), np.int8), np.float32(1)
     )
