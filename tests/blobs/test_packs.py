@@ -113,3 +113,37 @@ async def test_a_pack_that_another_program_has_changed_is_reported_and_not_conti
         await store.put_blobs(ENTRIES[2:3])
         assert await read_blobs(store, ENTRIES[:3]) == [False, False, True]
         assert set(lost) == {entry.pin for entry in ENTRIES[:2]}
+
+
+async def test_compaction_frees_the_released_blobs_beside_those_that_stay(tmp_path):
+    kept = ENTRIES[::10]
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES)
+        await release_entries(store, [entry for entry in ENTRIES if entry not in kept])
+        packs, paths = store._blob_files.packs, list_files(tmp_path)
+        packs.compact_packs()
+        assert list_files(tmp_path) == paths
+        with mock.patch.object(os, "fdatasync", side_effect=OSError(errno.ENOSPC, "No space left")):
+            packs.compact_packs()
+        assert list_files(tmp_path) == paths
+        packs.compact_packs()
+        assert sum(path.stat().st_size for path in list_files(tmp_path)) < 1.1 * 54_000 * len(kept)
+        assert all(await read_blobs(store, kept)) and not packs.sparse_names
+    async with open_store(tmp_path) as store:
+        assert all(await read_blobs(store, kept))
+
+
+async def test_a_read_follows_a_blob_that_a_compaction_moves_meanwhile(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:2])
+        await release_entries(store, ENTRIES[:1])
+        (packs := store._blob_files.packs).compact_packs()
+
+        def compact_and_open(*arguments, **options):
+            patch.stop()
+            packs.compact_packs()
+            return open(*arguments, **options)
+
+        (patch := mock.patch("peermoe.blobs.pack_files.open", compact_and_open, create=True)).start()
+        assert await read_blobs(store, ENTRIES[1:2]) == [True]
+        assert [path.name for path in list_files(tmp_path)] == ["2.pack"]

@@ -1,5 +1,6 @@
 """A real cluster whose rounds advance on demand, and whose contributions can be traced in its weights."""
 
+import contextlib
 import itertools
 import json
 import shutil
@@ -247,7 +248,20 @@ class TracerCluster(LocalCluster):
         return self.get_json(clinic, "/v1/blobs")["blobs"]
 
     def find_blob_file(self, clinic, digest):
-        return next(Path(self.nodes[clinic].state_directory).rglob(digest), None)
+        """Return the blob's own file, or the pack that has its record, even a released one."""
+        directory = Path(self.nodes[clinic].state_directory)
+        for path in directory.glob("blobs/*.pack"):
+            with contextlib.suppress(FileNotFoundError):
+                if bytes.fromhex(digest) in path.read_bytes():
+                    return path
+        return next(directory.rglob(digest), None)
+
+    def locate_blob(self, clinic, digest):
+        """Return its file, and its range in that."""
+        if (path := self.find_blob_file(clinic, digest)).name == digest:
+            return path, slice(0, None)
+        start = (content := path.read_bytes()).index(bytes.fromhex(digest)) + 40
+        return path, slice(start, start + int.from_bytes(content[start - 8 : start], "little"))
 
     def get_problem_count(self, code):
         return self.get_json(self.coordinator, "/v1/fleet")["problem_counts"].get(code, 0)

@@ -106,8 +106,10 @@ def test_writes_fail_on_the_coordinator(cluster):
     check_promises(cluster, expert)
 
 
-def test_holder_with_a_hung_disk_is_replaced(cluster):
+def test_holder_with_a_hung_disk_is_replaced(start_tracer_cluster):
     """Its event loop still answers every probe."""
+    # Under a limit, which is never reached, each contribution has a file of its own.
+    cluster = start_tracer_cluster("--disk-limit-mb", 1000)
     author, expert = cluster.outbound_names[0], cluster.allocate_expert()
     cluster.commit_version(author, expert)
     faulty_node = cluster.list_records("contribution_saved", expert=expert)[-1]["holders"][0]

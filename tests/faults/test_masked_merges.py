@@ -1,6 +1,5 @@
 """Masked contributions are saved, survive failures one at a time, and are merged once, on real clusters."""
 
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -77,7 +76,8 @@ def test_holders_store_one_blob_that_is_unrelated_to_the_delta(start_masked_clus
     for record in saved:
         delta = create_tracer(cluster.element_count, record["clinic"], record["expert"])
         for holder in record["holders"]:
-            data = Path(cluster.find_blob_file(holder, record["digest"])).read_bytes()
+            path, blob_range = cluster.locate_blob(holder, record["digest"])
+            data = path.read_bytes()[blob_range]
             values = MaskedBlob(data, shape).read_vector().values.view(np.int32)
             assert abs(np.corrcoef(values, delta.ravel())[0, 1]) < 0.05
     assert cluster.get_status()["is_masked"]

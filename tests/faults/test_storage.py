@@ -16,10 +16,10 @@ PAGE_BYTES = 4096
 FILE_NAMES = {"coordinator": "ledger.sqlite", "witness": "witness.sqlite"}
 
 
-def corrupt_file(path):
+def corrupt_file(path, offset=1000):
     """Flip one bit, and return the original content."""
     content = path.read_bytes()
-    path.write_bytes(content[:1000] + bytes([content[1000] ^ 1]) + content[1001:])
+    path.write_bytes(content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :])
     return content
 
 
@@ -41,7 +41,8 @@ def test_corrupt_contribution_is_detected_when_read(cluster):
     holders = wait_for_holders(cluster, lambda: cluster.get_holders(tracer), digest)
     problem_count = cluster.get_problem_count("corrupt_blob")
     for name in holders:
-        corrupt_file(cluster.find_blob_file(name, digest))
+        path, blob_range = cluster.locate_blob(name, digest)
+        corrupt_file(path, blob_range.start + 1000)
 
     # Only the author's copy is left, and repair takes it from there.
     check_promises(cluster, tracer.expert)

@@ -48,6 +48,11 @@ class Admission:
         return sum(self._stage_counts[Stage.CHECKING : Stage.STORED]) >= _MIN_BUSY_COUNT
 
     @property
+    def has_backlog(self) -> bool:
+        """Whether many received uploads wait for this holder or for the others."""
+        return sum(self._stage_counts[Stage.CHECKING :]) >= _MIN_BUSY_COUNT
+
+    @property
     def commit_delay_s(self) -> float:
         unchecked_count = sum(self._stage_counts[Stage.RECEIVING : Stage.COMMITTING])
         return min(unchecked_count * _COMMIT_DELAY_S, _MAX_COMMIT_DELAY_S)

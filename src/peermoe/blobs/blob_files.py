@@ -34,7 +34,7 @@ class BlobFiles:
 
     def read_blob(self, digest: str, size: int) -> bytes:
         """The caller verifies the result."""
-        if (content := self.packs.read_blob(digest, size)) is not None:
+        if (content := self.packs.read_blob(digest)) is not None:
             return content
         if len(content := (self._directory / digest).read_bytes()) == size:
             return content

@@ -26,13 +26,13 @@ _HEADER: Final = struct.Struct("<8s32sQ")
 _MAGIC: Final = b"PMOEPAK1"
 # A torn append then damages no earlier record, and a scan finds the records behind a damaged one.
 _ALIGNMENT: Final = 4096
-# A pack is deleted with its last blob, so one blob can keep this much space in use.
 _MAX_PACK_BYTES: Final = 2 << 20
 
 
 class _Location(NamedTuple):
     name: str
     offset: int
+    size: int = 0
 
 
 class PackFiles:
@@ -43,6 +43,8 @@ class PackFiles:
         self.locations: dict[str, _Location] = {}
         # file name -> the digests that are located in it
         self.digests: dict[str, set[str]] = {}
+        # The packs that have a removed blob -> whether they had one at the last `compact_packs`
+        self.sparse_names: dict[str, bool] = {}
         self._last_number = 0
         # The end of the pack to which blobs are appended.
         self._end: _Location | None = None
@@ -52,19 +54,24 @@ class PackFiles:
         for name in sorted(filter(_NAME.fullmatch, os.listdir(self._directory))):
             self._last_number = max(self._last_number, int(name.removesuffix(".pack")))
             try:
-                for digest, offset in _scan_records(self._directory / name):
+                for digest, offset, size in _scan_records(self._directory / name):
                     if digest not in self.locations:
-                        self._add_location(digest, _Location(name, offset))
+                        self._add_location(digest, _Location(name, offset, size))
             except OSError as error:
                 if error.errno not in DAMAGE_ERRNOS:
                     raise
 
-    def read_blob(self, digest: str, size: int) -> bytes | None:
+    def read_blob(self, digest: str) -> bytes | None:
         """Return None if no pack has the blob. The caller verifies the result."""
-        if (location := self.locations.get(digest)) is None:
-            return None
-        with open(f"{self._directory}/{location.name}", "rb", buffering=0) as file:
-            return os.pread(file.fileno(), size, location.offset)
+        while location := self.locations.get(digest):
+            try:
+                with open(f"{self._directory}/{location.name}", "rb", buffering=0) as file:
+                    return os.pread(file.fileno(), location.size, location.offset)
+            except FileNotFoundError:
+                # The writer may have moved it since.
+                if location == self.locations.get(digest):
+                    raise
+        return None
 
     def append_blobs(self, blobs: Mapping[str, Buffer]) -> None:
         """Return once all are fsynced."""
@@ -85,11 +92,20 @@ class PackFiles:
         """The next start deletes a pack that cannot be deleted now."""
         for digest in digests:
             if location := self.locations.pop(digest, None):
-                self.digests[location.name].remove(digest)
-                self._delete_if_unused(location.name)
+                self._remove_record(digest, location.name)
+
+    def compact_packs(self) -> None:
+        """Move the blobs of the packs that had a removed one at the last call. Most packs end before that."""
+        for name, is_due in list(self.sparse_names.items()):
+            self.sparse_names[name] = True
+            if is_due:
+                self._end = None if self._end and self._end.name in self.sparse_names else self._end
+                # A later call repeats it, and a read reports the damage.
+                with contextlib.suppress(OSError):
+                    self.append_blobs({key: self.read_blob(key) or b"" for key in sorted(self.digests[name])})
 
     def _append_records(self, records: Mapping[str, bytes]) -> None:
-        descriptor, (name, offset) = self._open_pack()
+        descriptor, (name, offset, _) = self._open_pack()
         try:
             with open(descriptor, "ab") as file:
                 file.write(b"".join(records.values()))
@@ -102,10 +118,9 @@ class PackFiles:
             raise
         for digest, record in records.items():
             replaced = self.locations.get(digest)
-            self._add_location(digest, _Location(name, offset + _HEADER.size))
+            self._add_location(digest, _Location(name, offset + _HEADER.size, _HEADER.unpack_from(record)[2]))
             if replaced and replaced.name != name:
-                self.digests[replaced.name].remove(digest)
-                self._delete_if_unused(replaced.name)
+                self._remove_record(digest, replaced.name)
             offset += len(record)
         self._end = _Location(name, offset) if offset < _MAX_PACK_BYTES else None
 
@@ -129,18 +144,24 @@ class PackFiles:
         self.locations[digest] = location
         self.digests.setdefault(location.name, set()).add(digest)
 
+    def _remove_record(self, digest: str, name: str) -> None:
+        self.digests[name].remove(digest)
+        self.sparse_names.setdefault(name, False)
+        self._delete_if_unused(name)
+
     def _delete_if_unused(self, name: str) -> None:
         if self.digests.get(name):
             return
         self.digests.pop(name, None)
+        self.sparse_names.pop(name, None)
         if self._end and self._end.name == name:
             self._end = None
         with contextlib.suppress(OSError):
             (self._directory / name).unlink()
 
 
-def _scan_records(path: Path) -> Iterator[tuple[str, int]]:
-    """Yield the digest and offset of each intact blob."""
+def _scan_records(path: Path) -> Iterator[tuple[str, int, int]]:
+    """Yield the digest, offset and size of each intact blob."""
     with path.open("rb") as file:
         content, offset = memoryview(file.read()), 0
         # A killed process leaves records that are readable but not durable.
@@ -149,6 +170,6 @@ def _scan_records(path: Path) -> Iterator[tuple[str, int]]:
         magic, digest, size = _HEADER.unpack_from(content, offset)
         is_intact = magic == _MAGIC and blake3(content[start : start + size]).digest() == digest
         if is_intact:
-            yield digest.hex(), start
+            yield digest.hex(), start, size
         offset = start + size * is_intact
         offset += -offset % _ALIGNMENT

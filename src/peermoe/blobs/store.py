@@ -45,7 +45,7 @@ CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 )
 # Smaller blobs live in the database, so that a group of them costs one fsync.
 _MAX_INLINE_BYTES = 48 << 10
-# Smaller contributions share packs, unless a limit requires that each release frees its space.
+# Smaller contributions share packs, unless a limit requires that a release frees its space at once.
 _MAX_PACKED_BYTES = 128 << 10
 # SQLite reuses its log once that has this many pages.
 _LOG_PAGE_COUNT = 256
@@ -57,7 +57,7 @@ _MIN_COMMIT_DELAY_S = 0.001
 # These concern the process, not the file.
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _MIN_SCRUB_PERIOD_S = 30.0
-_CHECKS_PER_DIRECTORY_CREATION = 15
+_CHECKS_PER_DIRECTORY_CREATION, _CHECKS_PER_COMPACTION = 15, 3
 _SCRUB_BYTES_PER_S = 2 << 20
 
 
@@ -260,6 +260,8 @@ class BlobStore:
                 with contextlib.suppress(OSError):
                     await self._writer.run_function(self._directory.parent.mkdir, 0o700)
             await self.check_files()
+            if index % _CHECKS_PER_COMPACTION == 0 and self._blob_files.packs.sparse_names:
+                await self._writer.run_function(self._blob_files.packs.compact_packs)
 
     def _identify_directory(self) -> tuple[int, int] | None:
         try:

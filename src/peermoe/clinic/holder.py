@@ -34,7 +34,8 @@ logger = logging.getLogger(__name__)
 
 # A version's weights and remainder are in memory until their copy is stored.
 _REPLICATION_BYTES = 128 << 20
-_MIN_REPLICATION_COUNT = 2
+# The upper limit leaves most of a connection's requests to uploads and merges.
+_MIN_REPLICATION_COUNT, _MAX_REPLICATION_COUNT = 2, 64
 # A smaller upload is forwarded whole, and checked on the event loop.
 _MAX_SMALL_BYTES = 128 << 10
 
@@ -49,6 +50,7 @@ class Holder:
         self.share_key = self._key_pairs[0].public_key
         self._replications: dict[Hashable, Replicate] = {}
         slot_count = max(_REPLICATION_BYTES // (2 * context.layout.max_file_size), _MIN_REPLICATION_COUNT)
+        slot_count = min(slot_count, _MAX_REPLICATION_COUNT)
         # By `is_background`, so that a head never queues behind a backlog of released versions.
         self._replication_slots = asyncio.Semaphore(slot_count), asyncio.Semaphore(slot_count)
         self._access_keys: dict[Pin, bytes] = {}
@@ -148,6 +150,9 @@ class Holder:
         """The coordinator repeats the request until the recipient has reported its share."""
         context, pin = self._context, message.pin
         if message in self._shares_in_transit or pin not in context.store.pins:
+            return
+        if self._admission.has_backlog:
+            # The recipient's copy is probably still on its way.
             return
         seeds = select_seeds(
             read_key_share(context.store.pins[pin]).seeds, get_share_seeds(message.share_index)
