@@ -1,6 +1,5 @@
 """Masked contributions are saved, survive failures one at a time, and are merged once, on real clusters."""
 
-
 import numpy as np
 import pytest
 

@@ -272,3 +272,28 @@ def test_refused_peer_is_dialled_with_back_off():
 
     run_pool(dial_node, use_pool)
     assert 10 <= dial_node.call_count <= 16
+
+
+@pytest.mark.parametrize(("pause_count", "is_stalled"), [(1, True), (2, False)])
+def test_a_node_that_repeatedly_waits_for_a_core_gives_its_peers_longer(pause_count, is_stalled):
+    node = Node()
+    answering = node.add_target(ROUND_TRIP_S)
+    for index in range(pause_count):
+        node.world.run_until(2 * index + 1)
+        node.process.pause(0.9)
+    node.world.run_until(5)
+    answering.awaited_count, silent = 0, node.add_target()
+    node.world.run_until(6.5)
+    assert bool(silent.stall_times) == silent.lease.is_suspect == is_stalled
+    node.world.run_until(9)
+    assert silent.stall_times
+
+
+def test_only_the_peer_that_says_it_is_busy_gets_a_longer_timeout():
+    node = Node()
+    busy, silent = node.add_target(), node.add_target()
+    busy.lease.record_backlog()
+    node.world.run_until(2.5)
+    assert silent.stall_times and not (busy.stall_times or busy.lease.is_suspect)
+    node.world.run_until(4)
+    assert busy.stall_times

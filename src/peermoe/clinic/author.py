@@ -191,6 +191,7 @@ class Author:
         self._changed.notify_waiters()
 
     def handle_busy_holder(self, connection: Connection) -> None:
+        connection.lease.record_backlog()
         for submission, blob in self._blobs.items():
             if blob.offer.requested_holder is connection and submission.due_at < math.inf:
                 self.handle_event(core.UploadQueued(submission))

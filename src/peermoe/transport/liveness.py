@@ -43,6 +43,10 @@ _STALLED_TICK_COUNT: Final = 20
 # A peer's longest delay decays with this time constant, in operation timeouts, so that a peer that was busy
 # in one round gets a longer timeout in the next few.
 _DELAY_MEMORY_RATIO: Final = 3
+# A clinic whose own ticks are repeatedly this late waits for a core, and so probably do the peers on its
+# machine. It then suspects none, and gives them a multiple of its own delay. A longer delay is a pause.
+_MIN_OWN_DELAY_S, _MAX_OWN_DELAY_S = 2 * TICK_S, 2 * STALL_S
+_OWN_DELAY_RATIO, _MAX_EXTENSION_S = 12, 1.5 * STALL_S
 
 
 class Policy(NamedTuple):
@@ -113,6 +117,8 @@ class Lease:
         self.min_round_trip_s = math.inf
         # The longest recent delay of an answer beyond the round trip, and when it occurred.
         self.longest_delay = (0.0, 0.0)
+        # Until when the peer is known to have a backlog.
+        self.busy_until = -math.inf
         # Whether the peer's kernel has acknowledged the outstanding probe.
         self.is_probe_delivered = False
         # Whether TCP ends at a proxy, so that the kernel knows nothing of the path to the peer.
@@ -163,6 +169,10 @@ class Lease:
             self._progress_due_at = math.inf if is_last else now + _PROBE_AFTER_S
         return is_due
 
+    def record_backlog(self) -> None:
+        """Call when the peer says that it is busy. It is then not suspected, and gets a longer timeout."""
+        self.busy_until = self._detector.loop.time() + OPERATION_TIMEOUT_S
+
     def expect_answer(self) -> None:
         """Call after adding a call or a flow."""
         in_use, count = self._detector._in_use, self.target.count_awaited() + self.target.count_uploads()
@@ -173,12 +183,7 @@ class Lease:
         self._detector.schedule_lease(self)
 
     def compute_excess_delay(self, now: float) -> float:
-        delay_s, measured_at = self.longest_delay
-        return (
-            delay_s * math.exp((measured_at - now) / (_DELAY_MEMORY_RATIO * OPERATION_TIMEOUT_S))
-            if delay_s
-            else 0.0
-        )
+        return _decay_delay(*self.longest_delay, now)
 
     def compute_probe_time(self) -> float:
         if self.is_idle:
@@ -253,6 +258,8 @@ class FailureDetector:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = math.inf
         self._ticked_at = -math.inf
+        # The longest and the second longest recent delay of a tick, each with the time of its last update.
+        self._peak_own_delay = self._own_delay = (0.0, 0.0)
 
     @property
     def suspects_outage(self) -> bool:
@@ -356,7 +363,10 @@ class FailureDetector:
         self._timer, self._timer_due_at = self.loop.call_at(due_at, self._run_tick), due_at
 
     def _run_tick(self) -> None:
-        now, self._timer_due_at = self.loop.time(), -math.inf
+        now = self.loop.time()
+        delay_s, self._timer_due_at = now - self._timer_due_at, -math.inf
+        if _MIN_OWN_DELAY_S < delay_s < _MAX_OWN_DELAY_S and not self._policy.suspects_own_link:
+            self._record_own_delay(delay_s, now)
         try:
             self._check_probed_leases(now)
             while self._heap and self._heap[0][0] <= now + TICK_S / 2:
@@ -368,6 +378,13 @@ class FailureDetector:
             self._timer = None
             if self._probed or self._heap:
                 self._start_timer(now if self._probed else self._heap[0][0])
+
+    def _record_own_delay(self, delay_s: float, now: float) -> None:
+        earlier_s = (_decay_delay(*delay, now) for delay in (self._own_delay, self._peak_own_delay))
+        _, second_s, peak_s = sorted([delay_s, *earlier_s])
+        self._own_delay, self._peak_own_delay = (second_s, now), (peak_s, now)
+        if second_s > _MIN_OWN_DELAY_S / 2:
+            self._busy_until = max(self._busy_until, now + OPERATION_TIMEOUT_S)
 
     def _check_lease(self, lease: Lease, now: float) -> None:
         if lease.is_stalled:
@@ -408,7 +425,8 @@ class FailureDetector:
                 lease.repeat_probe()
         self._detect_overload(now, sum(lease.is_probe_delivered for lease in suspects))
         for lease in () if now < self._busy_until else suspects:
-            if lease.is_probe_delivered or not (lease.has_seen_congestion or lease.is_proxied):
+            is_silent = lease.is_probe_delivered or not (lease.has_seen_congestion or lease.is_proxied)
+            if is_silent and now >= lease.busy_until:
                 lease.is_suspect = True
                 lease.target.handle_suspicion()
         overdue = [lease for lease in suspects if lease.silence_s > self._compute_silence_limit(lease, now)]
@@ -467,10 +485,16 @@ class FailureDetector:
         if lease.is_probe_delivered:
             # Only a clinic's false stall costs an upload.
             is_queued = lease.is_queue_growing and not self._policy.suspects_own_link
-            is_delay_expected = is_queued or now < self._overloaded_until
+            is_delay_expected = is_queued or now < max(self._overloaded_until, lease.busy_until)
         else:
             limit_s += _RETRANSMISSION_S + lease.round_trip_s
             is_delay_expected = lease.has_seen_congestion or lease.is_proxied
         if is_delay_expected:
             return limit_s * _OVERLOAD_FACTOR
+        if lease.is_probe_delivered:
+            limit_s += min(_OWN_DELAY_RATIO * _decay_delay(*self._own_delay, now), _MAX_EXTENSION_S)
         return math.inf if lease.is_probe_delivered and now < self._observed_until else limit_s
+
+
+def _decay_delay(delay_s: float, measured_at: float, now: float) -> float:
+    return delay_s and delay_s * math.exp((measured_at - now) / (_DELAY_MEMORY_RATIO * OPERATION_TIMEOUT_S))
