@@ -271,6 +271,9 @@ class Oracle:
             case records.RemainderLost() | records.ContributionLost():
                 raise AssertionError(f"P1: one failure lost a blob in {record}")
             case records.HoldersChanged() if record.contribution_id:
+                assert record.contribution_id in self.pending, (
+                    f"P2: the blob of {record} is not unmerged here"
+                )
                 saved, _ = self.pending[record.contribution_id]
                 assert len(set(record.holders) - {saved.clinic}) == 2, f"P1: bad holders in {record}"
                 self.pending[record.contribution_id] = saved, self._record_holders(record)
