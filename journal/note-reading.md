@@ -93,3 +93,14 @@ The factor is the cause, but it corrects a clinic in the wrong cohort, and was k
 Neither has term frequencies. A private network already withheld a mild label beside every emergency term, which 0.5 to 4.2% of the generators' notes have; the statements above add 0.9 to 3.6%.
 Doing so for every critical vital sign would refuse up to 16%, so only values beyond the outermost threshold count. Text of only everyday words is refused: 71% of BANKING77, and at most 0.3% of the generators' notes.
 A filter of trained words would need its own privacy budget. A custom model declares nothing about what it has trained, and the blanket rules would cost it the rates above, so it gets only the layout rules.
+
+## Further attempts at the open bugs
+
+Simulated networks of both generators, of short rows and of NEISS, one each.
+
+| Bug | Attempt | Result |
+|---|---|---|
+| Unrelated text gets an acuity | A single clause with two thirds of untrained everyday words gets no mild label. | **Kept** from revision 3. Of eight model-written phrases such as `stock market fever`, 12 of 32 answers remain instead of 16. No network's abstentions rose by 0.1 points. For urgent labels too, 9 remain, but `hanging at the mall` has the same form. |
+| A private network answers untrained findings | Withhold a mild label beside a clinical word that the clinic's own notes lack, which needs no privacy budget. | 10 to 14% of the ordinary notes have one. |
+| Wrapped notes read differently | Take full lines of 18 characters as wrapped, as those of 58 are. | At 30 characters, under 1% differ instead of 3 to 13%. But the two generators' clauses, one on each line, are then joined in 42% and 77% of the notes instead of 3% and 11%, which extends denials. |
+| Six clinics with short complaints abstain on over 1% | List what they abstain on, for three seeds: 1.7 to 1.9% after 20 rounds. | Nearly all are emergencies or vital functions that at most four of the training notes have, such as `agonal breathing`, `CVA` and `found down`. To answer them would gain 0.7 to 1.0 points, with the mild label of the prior. |

@@ -104,9 +104,14 @@ def test_untrained_emergency_term_gets_no_mild_acuity(small_network):
     assert set(predictions.abstain_reasons) <= {None, "unreadable_input"}
 
 
+def test_unrelated_phrase_with_a_clinical_word_gets_no_mild_acuity(small_network):
+    assert predict_texts(small_network, ["stock market fever"]).label_indices.max() < 2
+    assert count_answers(small_network, ["fever", "fever. came by taxi cab"]) == 2
+
+
 @mark_known_bug("Unrelated text can get an acuity")
 def test_unrelated_text_with_a_clinical_word_gets_no_acuity(small_network):
-    answer_count = count_answers(small_network, ["stock market fever"])
+    answer_count = count_answers(small_network, ["election fever"])
     with expect_known_bug():
         assert answer_count == 0
 

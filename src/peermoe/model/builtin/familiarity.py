@@ -19,6 +19,7 @@ from peermoe.columns.categories import AFFIRMATIONS, DENIALS, parse_flag
 from peermoe.columns.cells import is_unrecorded
 from peermoe.model.builtin.emergency_terms import find_emergency_terms, hash_emergency_term
 from peermoe.model.builtin.features import (
+    FUNCTION_FLAG,
     Features,
     Hashes,
     ParsedFeatures,
@@ -92,6 +93,17 @@ def _select_prose_words(words: Iterable[tuple[int, str]], notes: Sequence[Note])
         return any(word in text.casefold() for text in texts)
 
     return [(row, word) for row, word in words if any(is_prose(notes[row], w) for w in word.split())]
+
+
+def _is_unrelated_phrase(features: ParsedFeatures, row: int, dropped_words: Sequence[str]) -> bool:
+    """Whether a note is one clause, with two thirds of untrained everyday words: `stock market fever`."""
+    start, stop = features.words.offsets[row : row + 2].tolist()
+    if len(dropped_words) < 2 or features.is_phrase_start[start + 1 : stop].any():
+        return False
+    count = sum((find_word_kind(word) or "").startswith(WordKind.GENERAL) for word in dropped_words)
+    return count >= 2 and 3 * count >= 2 * int(
+        np.count_nonzero(features.word_flags[start:stop] & FUNCTION_FLAG == 0)
+    )
 
 
 def _estimate_frequencies(tables: tuple[Vector, Vector], terms: Hashes) -> Vector:
@@ -195,8 +207,14 @@ class FamiliarityTest:
         unsafe_rows = {row for row, _ in findings}.union(rows if self._are_new_words_rare else ())
         for row, word in findings:
             rows.setdefault(row, []).append(word)
-        if features.untrained_terms and not has_encoder:
-            dropped = self.trained_terms.list_dropped_words(features).items()
+        dropped = (
+            self.trained_terms.list_dropped_words(features).items()
+            if features.untrained_terms and not has_encoder
+            else ()
+        )
+        if features.clauses:
+            unsafe_rows.update(row for row, words in dropped if _is_unrelated_phrase(features, row, words))
+        if dropped:
             for row, word in _select_prose_words(((row, w) for row, words in dropped for w in words), notes):
                 rows.setdefault(row, []).append(word)
         return UntrainedWords({row: " ".join(words).split() for row, words in rows.items()}, unsafe_rows)
