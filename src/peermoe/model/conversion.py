@@ -12,6 +12,7 @@ from peermoe.columns.quantities import remove_separators
 from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.builtin.column_statistics import TENSOR_PREFIX as COLUMN_PREFIX
+from peermoe.model.builtin.known_words import resize_filter
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors, Vector
 from peermoe.model.ranks import find_ordinal_tensor
 from peermoe.model.registry import PACKAGED_MODELS
@@ -102,6 +103,8 @@ def convert_tensors(old: ModelSpec, new: ModelSpec, tensors: Tensors, initial: T
             old_rows, new_rows = old.labels, new.labels
         elif name.startswith(COLUMN_PREFIX):
             old_rows, new_rows = old.get_columns()[1:], new.get_columns()[1:]
+        elif name == builtin.KNOWN_WORDS:
+            source = resize_filter(source, target.shape[2])
         if source.shape[1:] != target.shape[1:]:
             continue
         if (source.shape[:1], target.shape[:1]) == ((len(old_rows),), (len(new_rows),)):

@@ -78,7 +78,7 @@ def test_initial_weights_are_fixed_and_distinct(model):
 
 def test_a_large_expert_trains_and_leaves_the_shared_parts_small():
     model = create_model(create_spec(LABELS, 4_000_000))
-    assert ModelLayout(model.spec).shared.file_size < 300_000
+    assert ModelLayout(model.spec).shared.file_size < 323_000
     shared, weights = model.create_initial_weights(SHARED), model.create_initial_weights(0)
     trainer = create_trainer(model, CLINICS[0])
     (update,) = trainer.train_experts(1, shared, list(trainer.select_experts(1, shared)), lambda _: weights)

@@ -19,8 +19,13 @@ from peermoe.model.protocol import Tensors, Vector
 _GENERATION_COUNT, PART_COUNT, _ELEMENT_COUNT = KNOWN_WORDS_SHAPE
 # A float32 holds 24 bits exactly.
 _BIT_VALUES: Final = 1 << np.arange(24, dtype=np.uint32)
+# That of a narrow part. From revision 3, a part is stored four times as wide.
 PART_LENGTH: Final = len(_BIT_VALUES) * _ELEMENT_COUNT
 _MAX_SPARSE_SHARE: Final = 0.5
+# With this share of set bits, six parts confirm 0.4% of the unseen terms.
+_MAX_NARROW_SHARE: Final = 0.4
+# The earlier updates also fit the gate. With wide marks, they would exceed the first, which sizes the grant.
+_MIN_WIDE_UPDATE_COUNT: Final = 4
 # A dense filter confirms many an unseen key, so a term on which a mild label depends has several.
 _DECISIVE_SALTS: Final = np.arange(PART_COUNT, PART_COUNT + 3, dtype=np.uint32)
 
@@ -29,16 +34,38 @@ def list_decisive_keys(terms: Hashes) -> Hashes:
     return combine_hashes(terms[:, None], _DECISIVE_SALTS).ravel()
 
 
-def _compute_buckets(terms: Hashes, parts: Hashes) -> Hashes:
+def _compute_buckets(terms: Hashes, parts: Hashes, length: int) -> Hashes:
     hashes = combine_hashes(terms, parts)
     # NumPy vectorises the division by a constant, but not the remainder.
-    return hashes - hashes // PART_LENGTH * PART_LENGTH
+    return hashes - hashes // length * length
+
+
+def resize_filter(bits: Vector, element_count: int) -> Vector:
+    """Return `bits` with `element_count` in each part. A bucket is a remainder, so no term is lost."""
+    folds = bits.astype(np.uint32).reshape(*bits.shape[:-1], -1, min(element_count, bits.shape[-1]))
+    folded = np.bitwise_or.reduce(folds, axis=-2)
+    return np.tile(folded, element_count // folded.shape[-1]).astype(np.float32)
+
+
+def _measure_narrow_fill(shared: Tensors) -> float:
+    """Return the share of set bits in the fullest part, as if it had only `PART_LENGTH` bits."""
+    parts = np.bitwise_or.reduce(resize_filter(shared[KNOWN_WORDS], _ELEMENT_COUNT).astype(np.uint32))
+    return float(np.bitwise_count(parts).sum(axis=1).max() / PART_LENGTH)
+
+
+def count_marks(shared: Tensors) -> int:
+    """Return the length of the next update's marks. Only a large vocabulary needs a part's whole width."""
+    is_wide = (
+        shared["update_count"][0] >= _MIN_WIDE_UPDATE_COUNT
+        and _measure_narrow_fill(shared) > _MAX_NARROW_SHARE
+    )
+    return shared[KNOWN_WORDS].shape[2] * len(_BIT_VALUES) if is_wide else PART_LENGTH
 
 
 def mark_terms(terms: Hashes, shared: Tensors) -> Vector:
     """Return a clinic's term of the sum for this round's part."""
-    marks = np.zeros(PART_LENGTH, np.float32)
-    marks[_compute_buckets(terms, shared["update_count"].astype(np.uint32) % PART_COUNT)] = 1
+    marks = np.zeros(count_marks(shared), np.float32)
+    marks[_compute_buckets(terms, shared["update_count"].astype(np.uint32) % PART_COUNT, len(marks))] = 1
     return marks
 
 
@@ -51,9 +78,8 @@ def update_filter(shared: Tensors, sums: Tensors) -> Tensors:
         bits[:] = 0
     elif KNOWN_WORDS in sums:
         generation, part = divmod(update_count, PART_COUNT)
-        bits[generation % _GENERATION_COUNT, part] = (sums[KNOWN_WORDS] > 0).reshape(
-            _ELEMENT_COUNT, -1
-        ) @ _BIT_VALUES
+        elements = (sums[KNOWN_WORDS] > 0).reshape(-1, len(_BIT_VALUES)) @ _BIT_VALUES
+        bits[generation % _GENERATION_COUNT, part] = resize_filter(elements, bits.shape[2])
     return {KNOWN_WORDS: bits}
 
 
@@ -65,11 +91,12 @@ class KnownTerms:
         self._parts: list[int] = []
         if KNOWN_WORDS in shared:
             packed = np.bitwise_or.reduce(shared[KNOWN_WORDS].astype(np.int64))
-            self._bits = bits = (packed[:, :, None] & _BIT_VALUES != 0).reshape(PART_COUNT, PART_LENGTH)
+            self._bits = bits = (packed[:, :, None] & _BIT_VALUES != 0).reshape(PART_COUNT, -1)
+            self._fill = _measure_narrow_fill(shared)
             parts = (int(shared["update_count"][0]) - 1 - np.arange(PART_COUNT)) % PART_COUNT
             self._parts = [part for part in parts.tolist() if bits[part].any()]
             self._salts = np.array(self._parts, np.uint32)[:, None]
-            self._offsets = self._salts * PART_LENGTH
+            self._offsets = self._salts * bits.shape[1]
 
     @property
     def is_empty(self) -> bool:
@@ -78,7 +105,7 @@ class KnownTerms:
     @property
     def is_dense(self) -> bool:
         """Whether the notes have thousands of distinct words, as free prose does."""
-        return any(self._bits[part].mean() > _MAX_SPARSE_SHARE for part in self._parts)
+        return not self.is_empty and self._fill > _MAX_SPARSE_SHARE
 
     def confirm_terms(self, terms: Hashes, part_count: int = PART_COUNT) -> NDArray[np.bool_]:
         """Return whether each of `terms` is in the newest `part_count` parts."""
@@ -88,5 +115,6 @@ class KnownTerms:
         """Return the bit of each of `terms` in each of those parts, along a new first axis."""
         if not self._parts:
             return np.ones((1, *terms.shape), bool)
-        buckets = _compute_buckets(terms.ravel(), self._salts[:part_count]) + self._offsets[:part_count]
+        buckets = _compute_buckets(terms.ravel(), self._salts[:part_count], self._bits.shape[1])
+        buckets += self._offsets[:part_count]
         return np.asarray(self._bits.take(buckets).reshape(len(buckets), *terms.shape))

@@ -19,6 +19,7 @@ INITIAL_SCALE: Final = 2.0**-12
 QUANTILES: Final = (0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 0.95, 0.98)
 # A shared tensor with 24 bits in each element, by generation and part. A network from before 0.5.0 lacks it.
 KNOWN_WORDS, KNOWN_WORDS_SHAPE = "known_words", (2, 6, 160)
+WIDE_KNOWN_WORDS_SHAPE: Final = (2, 6, 640)
 
 _DEFAULT_EXPERT_BUCKET_COUNT: Final = 3072
 # Larger experts share a table of term frequencies of this size, which keeps the shared parts small.
@@ -112,7 +113,7 @@ def compute_shared_shapes(
         "expert_frequencies": (min(expert_bucket_count, _MAX_FREQUENCY_BUCKET_COUNT),),
         "word_vectors": (_GATE_DIMENSION, _WORD_BUCKET_COUNT),
         "word_frequencies": (_WORD_BUCKET_COUNT,),
-        KNOWN_WORDS: KNOWN_WORDS_SHAPE,
+        KNOWN_WORDS: WIDE_KNOWN_WORDS_SHAPE if options.revision > 2 else KNOWN_WORDS_SHAPE,
         "prototypes": (EXPERT_COUNT, _GATE_DIMENSION),
         "note_counts": (EXPERT_COUNT,),
         **dict.fromkeys(

@@ -49,7 +49,7 @@ def get_update_shapes(shared: Tensors) -> Shapes:
         names.append("word_vectors")
     else:
         shapes["linear"] = shared["linear"].shape
-        shapes |= {KNOWN_WORDS: (known_words.PART_LENGTH,)} if KNOWN_WORDS in shared else {}
+        shapes |= {KNOWN_WORDS: (known_words.count_marks(shared),)} if KNOWN_WORDS in shared else {}
     if update_count < GATE_UPDATE_COUNT:
         shapes |= {"label_counts": (label_count,), "label_associations": (label_count, label_count)}
     if 0 < update_count < GATE_UPDATE_COUNT:
