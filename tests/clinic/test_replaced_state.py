@@ -3,7 +3,6 @@
 import asyncio
 import errno
 import shutil
-from pathlib import Path
 from unittest import mock
 
 import msgspec
@@ -101,12 +100,13 @@ async def test_emptied_store_lists_only_what_the_next_start_finds(tmp_path):
         assert store.pins.keys() == {inline.pin, added.pin}
 
 
-async def test_unreadable_blob_is_reported_lost_until_it_can_be_read(tmp_path):
-    entry, lost, readable = create_entry(100_000), [], []
+@pytest.mark.parametrize(("size", "reader"), [(100_000, "os.pread"), (200_000, "pathlib.Path.read_bytes")])
+async def test_unreadable_blob_is_reported_lost_until_it_can_be_read(tmp_path, size, reader):
+    entry, lost, readable = create_entry(size), [], []
     async with open_store(tmp_path) as store:
         store.on_lost, store.on_readable = lost.extend, readable.append
         await store.put_blobs([entry])
-        with mock.patch.object(Path, "read_bytes", side_effect=OSError(errno.EACCES, "Permission denied")):
+        with mock.patch(reader, side_effect=OSError(errno.EACCES, "Permission denied")):
             assert await store.read_blob(entry.pin.digest) is None
             with pytest.raises(RefusalError, match="denied"):
                 await store.put_blobs([entry])
