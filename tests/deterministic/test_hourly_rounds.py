@@ -33,6 +33,17 @@ def test_fault_adds_little_to_the_round_of_the_other_clinics(fault):
     assert faulty.inclusion == 1
 
 
+def test_merge_asks_for_the_missing_share_when_an_author_and_two_holders_pause():
+    links = [
+        dataclasses.replace(link, domain=f"domain-{index % 3}")
+        for index, link in enumerate(assign_links("reference", 30, 1))
+    ]
+    with open_network(1, len(links), 12, links=links) as network:
+        faulty = network.run_round(*FAULTS["third-paused"])
+    # A request to the substitute of the remaining holder would end only at its timeout of 2 s.
+    assert faulty.p99_s < 3 and faulty.inclusion == 1
+
+
 def test_substitute_of_the_same_domain_takes_over_without_new_masks():
     links = [Link(100, 100, True, f"domain-{index % 3}") for index in range(12)]
     with open_network(0, len(links), 2, links=links) as network:

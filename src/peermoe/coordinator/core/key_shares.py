@@ -42,7 +42,8 @@ def needs_further_keeper(context: Context, pending: Pending) -> bool:
     keepers = find_keepers(context, pending, fleet.is_live)
     has_outbound_author = author not in fleet.inbound_names and bool(keepers.pop(author, None))
     return not can_unmask(keepers.values()) and (
-        has_outbound_author or bool(keepers and _list_envelope_owners(context, pending))
+        has_outbound_author
+        or any(_completes_seeds(keepers, index) for _, index in _list_envelope_owners(context, pending))
     )
 
 
@@ -53,6 +54,9 @@ def request_share(context: Context, pending: Pending, attempt_count: int) -> lis
     list_recipients = _list_recipients if can_unmask(sources.values()) else _list_envelope_owners
     if not (sources and (recipients := list_recipients(context, pending))):
         return []
+    if not can_unmask(sources.values()):
+        # The substitute of a live keeper has the same share.
+        recipients.sort(key=lambda recipient: not _completes_seeds(sources, recipient[1]))
     name, share_index = recipients[attempt_count % len(recipients)]
     if name not in pending.list_share_indices():
         record = pending.record
@@ -76,6 +80,10 @@ def request_share(context: Context, pending: Pending, attempt_count: int) -> lis
     for source in senders:
         context.outbox.send_message(source, SendShare(get_pending_pin(pending), peer, share_index))
     return senders
+
+
+def _completes_seeds(keepers: Keepers, share_index: int) -> bool:
+    return can_unmask([*keepers.values(), get_share_seeds(share_index)])
 
 
 def _list_envelope_owners(context: Context, pending: Pending) -> list[tuple[str, int]]:
