@@ -17,6 +17,7 @@ from peermoe.blobs.messages import BUSY_NOTIFICATION, Fetch, Reduce, Store, SumS
 from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.step_feed import StepFeed
 from peermoe.blobs.store import BlobStore
+from peermoe.clinic.advance_dialer import AdvanceDialer, open_connection
 from peermoe.clinic.approval import ApprovedChannel
 from peermoe.clinic.author import Author
 from peermoe.clinic.context import ClinicContext, report_refusal
@@ -145,6 +146,10 @@ class ClinicNode:
         self._create_model_parts(storage)
         self.approved = ApprovedChannel(self.context, self._releases, self.training, self._bounds)
         tasks.start_service(period.store_changes(self._dialer))
+        self._advance_dialer = AdvanceDialer(
+            self.endpoint, lambda: self.rounds.round_number if self.rounds.is_idle() else None
+        )
+        tasks.start_service(self._advance_dialer.dial_peers())
         self.witness: WitnessLink | None = None
         if config.witness:
             self.witness = WitnessLink(
@@ -290,9 +295,12 @@ class ClinicNode:
             case control.Heads():
                 self.latest.handle_heads(message.heads)
             case control.Connect():
-                self._open_connections(message.peers)
+                self._advance_dialer.add_peers(message.peers)
             case control.Assignment():
-                self._open_connections(peer for peers in message.holders.values() for peer in peers[:2])
+                self._open_connections(peer for peers in message.holders.values() for peer in peers[:1])
+                self._advance_dialer.add_peers(
+                    peer for peers in message.holders.values() for peer in peers[1:2]
+                )
                 self.author.handle_event(message)
                 self.step_feed.follow_experts(message.step_key, message.holders)
             case control.Receipt():
@@ -360,12 +368,9 @@ class ClinicNode:
         )
 
     def _open_connections(self, peers: Iterable[Peer]) -> None:
-        async def connect_peer(peer: Peer) -> None:
-            with contextlib.suppress(ConnectionError):
-                await self.endpoint.connect_peer(peer)
-
         for peer in dict.fromkeys(peers):
-            self.context.tasks.start_task(connect_peer(peer))
+            if not self.endpoint.find_connection(peer):
+                self.context.tasks.start_task(open_connection(self.endpoint, peer))
 
     async def _wait_for_initial_notes(self) -> None:
         """A hung export directory must not keep the clinic's replicas, witness and predictions away."""

@@ -163,6 +163,9 @@ class Endpoint:
         connection.send_advance(ADVANCE_BYTES)
         return connection
 
+    def find_connection(self, peer: Peer) -> Connection | None:
+        return self._pool.find_connection(peer)
+
     async def connect_peer(self, peer: Peer) -> Connection:
         """Return the pooled connection to a clinic. Raises ConnectionError if the clinic is unreachable."""
         try:
