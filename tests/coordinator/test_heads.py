@@ -97,6 +97,22 @@ def test_followers_get_a_head_at_once_and_all_others_in_one_later_frame():
     )
 
 
+@pytest.mark.parametrize(("step_size", "is_sent_early"), [(6_000, False), (60_000, True)])
+def test_follower_that_awaits_a_merge_gets_only_a_large_step_early(step_size, is_sent_early):
+    context = create_context(1000)
+    context.heads.follow_experts(context.fleet.members["clinic-5"], {0, 1})
+    context.heads._get_step_size = lambda _: step_size
+
+    def is_sent(filter_merged):
+        context.fleet.now += 0.6
+        context.heads.flush_heads(filter_merged, is_merging=True)
+        return Heads in map(type, context.outbox.take_output().messages.get("clinic-5", ()))
+
+    commit_version(context, 1)
+    assert is_sent(lambda _: set()) == is_sent_early
+    assert is_sent(set) != is_sent_early
+
+
 def test_long_backlog_reaches_a_follower_only_after_the_last_merge_and_without_repeats():
     context = create_context(1000)
     context.heads.follow_experts(context.fleet.members["clinic-5"], {1})

@@ -25,6 +25,8 @@ _BROADCAST_PERIOD_S_PER_CLINIC = 0.001
 _REBUILDS_PER_BROADCAST = 10
 # A clinic that awaits further merges gets at most this many frames in a period.
 _EARLY_FRAMES_PER_BROADCAST = 2
+# A step up to this size causes no such frame, because each costs the clinic a fit, and the download is short.
+_MAX_POSTPONED_STEP_BYTES = 32 << 10
 # While merges are running, a broadcast waits for this many periods, because it would delay their heads.
 _MERGING_PERIOD_COUNT = 3
 # Up to this many unsent heads all join a follower's frame, which may save it the broadcast's.
@@ -165,7 +167,8 @@ class HeadPublisher:
         self._log_megabits.append(self._log_megabits[-1] + megabits)
         now, period_s = self._fleet.now, self._get_broadcast_period_s()
         self._broadcast_at = min(self._broadcast_at, now + period_s)
-        self._early_frame_at = min(self._early_frame_at, now + period_s / _EARLY_FRAMES_PER_BROADCAST)
+        if not 0 < head.step_size <= _MAX_POSTPONED_STEP_BYTES:
+            self._early_frame_at = min(self._early_frame_at, now + period_s / _EARLY_FRAMES_PER_BROADCAST)
         self._update_history(lineage)
         self._holdings.changed_experts.add(expert)
 
