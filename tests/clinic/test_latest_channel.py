@@ -121,6 +121,21 @@ async def test_version_that_nobody_awaits_is_fitted_once_the_downloads_end(clini
     assert await clinic.predict_weight() == (2, True)
 
 
+async def test_own_merges_share_one_fit_unless_a_request_needs_one(clinic, monkeypatch):
+    monkeypatch.setattr("peermoe.clinic.latest.POLL_S", 1000.0)
+    clinic.model.set_priorities([0])
+    clinic.latest.set_merges_pending(True)
+    await clinic.install_heads(clinic.chains.commit_version(0))
+    await asyncio.sleep(0.05)
+    clinic.latest.handle_heads([clinic.chains.commit_version(0)])
+    clinic.latest.set_merges_pending(False)
+    await clinic.wait_until(lambda: clinic.latest.versions[0].version == 3)
+    assert clinic.trainer.fit_count == 2
+    clinic.latest.set_merges_pending(True)
+    await clinic.install_heads(clinic.chains.commit_version(0))
+    assert await clinic.predict_weight({0: 4}) == (4, True)
+
+
 async def test_slow_fit_waits_for_further_versions_unless_a_request_needs_it(clinic):
     clinic.latest._parts.fit_duration_s = 1000.0
     clinic.model.set_priorities([0])

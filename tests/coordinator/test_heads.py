@@ -9,7 +9,7 @@ from peermoe.data.links import assign_links
 from peermoe.ledger.records import ClinicJoined, VersionCommitted
 from peermoe.ledger.state import create_state
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import Heads, Hello, Relays
+from peermoe.protocol.control import Heads, Hello, MergesPending, Relays
 from peermoe.serving.updates import choose_sources
 from tests.ledger.builders import create_digest, create_genesis
 
@@ -111,6 +111,27 @@ def test_follower_that_awaits_a_merge_gets_only_a_large_step_early(step_size, is
     commit_version(context, 1)
     assert is_sent(lambda _: set()) == is_sent_early
     assert is_sent(set) != is_sent_early
+
+
+@pytest.mark.parametrize("has_last_head", [True, False])
+def test_follower_learns_whether_further_merges_are_pending(has_last_head):
+    context = create_context(1000)
+    context.heads.follow_experts(context.fleet.members["clinic-5"], {0, 1})
+
+    def list_messages(awaiting_names):
+        context.fleet.now += 0.6
+        context.heads.flush_heads(lambda names: names - awaiting_names, is_merging=True)
+        messages = context.outbox.take_output().messages.get("clinic-5", ())
+        return [Heads if type(item) is Heads else item for item in messages if type(item) is not Relays]
+
+    commit_version(context, 1)
+    assert list_messages({"clinic-5"}) == [MergesPending(True), Heads]
+    commit_version(context, 1)
+    assert list_messages({"clinic-5"}) == [Heads]
+    if has_last_head:
+        commit_version(context, 0)
+    assert list_messages(set()) == [*[Heads] * has_last_head, MergesPending(False)]
+    assert list_messages(set()) == []
 
 
 def test_long_backlog_reaches_a_follower_only_after_the_last_merge_and_without_repeats():

@@ -90,6 +90,7 @@ class LatestChannel:
         # Of the last build.
         self._error: RefusalError | None = None
         self._started_count = self._finished_count = self._waiter_count = 0
+        self._are_merges_pending = False
         weights.pin_versions(self._stored.versions if self._stored else {})
         context.tasks.start_service(self._follow_versions())
         context.tasks.start_service(self._save_bundles())
@@ -117,6 +118,10 @@ class LatestChannel:
             self._context.tasks.start_task(
                 self._worker.run_function(self._directory.delete_file, BUNDLE_FILE_NAME)
             )
+
+    def set_merges_pending(self, is_pending: bool) -> None:
+        self._are_merges_pending = is_pending
+        self._changed.notify_waiters()
 
     # Readers
 
@@ -202,6 +207,14 @@ class LatestChannel:
         """A fit that nobody waits for would be outdated by the next download, and would delay its fit."""
         return self._model.has_urgent_report or not self._may_postpone()
 
+    def _has_all_merges(self) -> bool:
+        return not (self._are_merges_pending or self._model.has_stale_round_experts)
+
+    def _has_most_changed(self) -> bool:
+        """Few heads can then be left to share the fit."""
+        versions = self._list_next_versions()
+        return 2 * sum(item is not self.versions.get(e) for e, item in versions.items()) > len(versions)
+
     def _may_postpone(self) -> bool:
         """Whether the next bundle needs a fit, for which no request waits."""
         is_awaited = self._waiter_count or self.bundle is None
@@ -225,8 +238,14 @@ class LatestChannel:
         model, delay_s = self._model, POLL_S
         while True:
             await self._changed.wait_until(lambda: model.report or self._is_outdated())
+            if self._are_merges_pending:
+                await self._changed.wait_until(
+                    lambda: self._has_all_merges() or not self._may_postpone(), POLL_S
+                )
             await self._changed.wait_until(lambda: self._is_urgent() or not model.has_stale_experts, POLL_S)
-            await self._changed.wait_until(self._is_urgent, _BATCH_DELAY_S)
+            await self._changed.wait_until(
+                lambda: self._is_urgent() or self._has_most_changed(), _BATCH_DELAY_S
+            )
             await self._wait_for_further_versions()
             inputs, previous_error = (self._list_next_versions(), self._training.adopted), self._error
             self._error, self._started_count = None, self._started_count + 1

@@ -294,6 +294,8 @@ class ClinicNode:
         match message:
             case control.Heads():
                 self.latest.handle_heads(message.heads)
+            case control.MergesPending():
+                self.latest.set_merges_pending(message.is_pending)
             case control.Connect():
                 self._advance_dialer.add_peers(message.peers)
             case control.Assignment():
@@ -354,6 +356,7 @@ class ClinicNode:
                 self._health.send_health()
                 self._reachability.handle_welcome()
                 self.approved.handle_approval(message.approval)
+                self.latest.set_merges_pending(False)
                 self.model.handle_welcome(message.min_versions)
                 self.rounds.handle_welcome(message)
                 self.author.handle_event(message)

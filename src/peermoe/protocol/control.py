@@ -534,6 +534,12 @@ class Heads(_Message, frozen=True):
     heads: list[Head]
 
 
+class MergesPending(_Message, frozen=True):
+    """True precedes the heads of a clinic that awaits further merges, and False follows the last of them."""
+
+    is_pending: bool
+
+
 class Relays(_Message, frozen=True):
     """The clinic downloads versions from the first of `path`, which fetches them through the rest."""
 
@@ -718,6 +724,7 @@ CoordinatorMessage = (
     | KeysRevoked
     | KeysExcluded
     | Heads
+    | MergesPending
     | Relays
     | Connect
     | RoundOpen

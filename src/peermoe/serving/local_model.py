@@ -278,6 +278,10 @@ class LocalModel:
         return bool(self._core.stale)
 
     @property
+    def has_stale_round_experts(self) -> bool:
+        return not self._core.stale.keys().isdisjoint(self.round_experts)
+
+    @property
     def has_undelivered_experts(self) -> bool:
         return bool(self._core.undelivered)
 

@@ -16,7 +16,7 @@ from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.relays import RelayTree
 from peermoe.ledger.state import Version
 from peermoe.model.protocol import SHARED
-from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, Step
+from peermoe.protocol.control import MAX_STEP_COUNT, Head, Heads, MergesPending, Step
 from peermoe.transport.endpoint import Peer
 
 # A frame takes about 50 us of CPU, so this period limits broadcasts to 5% of one core.
@@ -25,7 +25,7 @@ _BROADCAST_PERIOD_S_PER_CLINIC = 0.001
 _REBUILDS_PER_BROADCAST = 10
 # A clinic that awaits further merges gets at most this many frames in a period.
 _EARLY_FRAMES_PER_BROADCAST = 2
-# A step up to this size causes no such frame, because each costs the clinic a fit, and the download is short.
+# A step up to this size causes no such frame, which would save its followers only a short download.
 _MAX_POSTPONED_STEP_BYTES = 32 << 10
 # While merges are running, a broadcast waits for this many periods, because it would delay their heads.
 _MERGING_PERIOD_COUNT = 3
@@ -72,6 +72,8 @@ class HeadPublisher:
         self._urgent_clinics: set[str] = set()
         self._due_followers: set[str] = set()
         self._early_frame_at = math.inf
+        # Those whose last `MergesPending` was True.
+        self._pending_clinics: set[str] = set()
         # lineage -> its recent versions. A paused clinic needs older ones than the ledger's state has.
         self._histories: dict[int, deque[Version]] = {}
         # Lineages whose initial weights were announced before any peer held them.
@@ -127,6 +129,7 @@ class HeadPublisher:
     def start_session(self, clinic: str, known_versions: Mapping[int, int], is_new_process: bool) -> None:
         """A new process gets every head, to check its files against; any other those that it has missed."""
         self.tree.send_relays(clinic)
+        self._pending_clinics.discard(clinic)
         self._sent_counts[clinic] = len(self._log)
         heads = []
         for expert in self._state.versions:
@@ -229,12 +232,18 @@ class HeadPublisher:
             # Downloads would delay the acknowledgements of a clinic's uploads.
             self._urgent_clinics |= filter_saved(self._find_backlogged_clinics())
         members = self._fleet.members
+        self._announce_pending_merges(
+            set(members) if is_broadcast else self._urgent_clinics | due, filter_merged
+        )
         for member in sorted(members.values(), key=_get_downlink_mbps) if is_broadcast else ():
             self.send_pending(member.name)
         for clinic in sorted(self._urgent_clinics):
             self.send_pending(clinic)
         for clinic in sorted(due):
             self._send_followed(members[clinic])
+        for clinic in sorted(filter_merged(self._pending_clinics)) if self._pending_clinics else ():
+            self._pending_clinics.remove(clinic)
+            self._outbox.send_message(clinic, MergesPending(False))
         self._due_followers -= due
         self._urgent_clinics.clear()
         if is_broadcast:
@@ -246,6 +255,15 @@ class HeadPublisher:
             for lineage in self._histories.keys() - self._state.lineages.keys():
                 del self._histories[lineage]
         self._described.clear()
+
+    def _announce_pending_merges(
+        self, recipients: set[str], filter_merged: Callable[[set[str]], set[str]]
+    ) -> None:
+        """A fit of these heads would delay that of the clinic's last merge."""
+        for clinic in sorted(recipients - filter_merged(recipients) - self._pending_clinics):
+            if self._fleet.members[clinic].is_connected:
+                self._pending_clinics.add(clinic)
+                self._outbox.send_message(clinic, MergesPending(True))
 
     def _find_backlogged_clinics(self) -> set[str]:
         now, megabits, sent_counts = self._fleet.now, self._log_megabits, self._sent_counts
