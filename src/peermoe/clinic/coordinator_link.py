@@ -259,7 +259,10 @@ class CoordinatorLink:
         )
 
     def _send_optional_messages(self) -> None:
-        for key, message in list(self._optional_messages.items()):
+        # A repeated declaration goes last, because no client may be waiting for it any more.
+        for key, message in sorted(
+            self._optional_messages.items(), key=lambda item: item[0] in self._declared
+        ):
             if self.connection and self._pay_for_message(self.connection, message):
                 self._queue_message(self._optional_messages.pop(key), 0.0)
 
