@@ -71,7 +71,7 @@ async def run_clinics(credentials: Credentials, address: str, connection_count: 
 
 async def run_coordinator(credentials: Credentials, address: str, arguments: argparse.Namespace) -> None:
     endpoint = create_endpoint(credentials, counter := Counter(echoes=False), is_clinic=False)
-    connection_count, pool = arguments.connections, FrontEndPool(credentials, min_clinic_count=0)
+    connection_count, pool = arguments.connections, FrontEndPool(credentials, 0, process_count=2)
     endpoint.front_ends = pool if arguments.front_ends else None
     endpoint.start_listening(address, ByteMeter())
     while len(endpoint.connections) < connection_count:

@@ -29,7 +29,8 @@ logger = logging.getLogger(__name__)
 
 # With fewer clinics, the hop to another process would cost a round more time than it saves.
 _MIN_CLINIC_COUNT: Final = 128
-_MAX_PROCESS_COUNT: Final = 4
+# A process keeps up with a broadcast to this many. Further ones would only add wake-ups.
+_CLINICS_PER_PROCESS, _MAX_PROCESS_COUNT = 600, 4
 # A stream counts as blocked while its front end may hold this many bytes, which would delay a control frame.
 _WINDOW_BYTES: Final = 64 << 10
 
@@ -187,11 +188,12 @@ class FrontEndPool:
     def __init__(
         self, credentials: Credentials, min_clinic_count: int = _MIN_CLINIC_COUNT, process_count: int = 0
     ) -> None:
-        """By default, there is a process for every second core."""
+        """Without `process_count`, it follows the fleet's size, up to one for every second core."""
         self.front_ends: list[FrontEnd] = []
         self._credentials = credentials
         self._min_clinic_count = min_clinic_count
-        self._process_count = process_count or min(len(os.sched_getaffinity(0)) // 2, _MAX_PROCESS_COUNT)
+        self._min_process_count = process_count
+        self._max_process_count = process_count or min(len(os.sched_getaffinity(0)) // 2, _MAX_PROCESS_COUNT)
         self._start_after = -math.inf
         self._ended_cpu_s = 0.0
 
@@ -201,7 +203,9 @@ class FrontEndPool:
         Witnesses, standbys and commands stay in this process, so no commit waits behind a broadcast.
         """
         if clinic_count >= self._min_clinic_count:
-            self._start_processes()
+            self._start_processes(
+                max(math.ceil(clinic_count / _CLINICS_PER_PROCESS), self._min_process_count)
+            )
         is_clinic = self.front_ends and tls.CLINIC_PROTOCOL.encode() in await stream.peek_client_hello()
         if is_clinic and self.front_ends:
             with contextlib.suppress(OSError):
@@ -216,17 +220,17 @@ class FrontEndPool:
             front_end.channel.send_message(Operation.RELOAD_CREDENTIALS, 0)
 
     def stop_processes(self) -> None:
-        self._process_count = 0
+        self._max_process_count = 0
         for front_end in self.front_ends:
             front_end.channel.close()
         while self.front_ends:
             self.front_ends.pop().stop_process()
 
-    def _start_processes(self) -> None:
+    def _start_processes(self, count: int) -> None:
         if time.monotonic() < self._start_after:
             return
         try:
-            while len(self.front_ends) < self._process_count:
+            while len(self.front_ends) < min(count, self._max_process_count):
                 self.front_ends.append(FrontEnd(self._credentials, self._handle_end))
         except OSError as error:
             logger.warning("cannot start a front-end process: %s", error)

@@ -22,7 +22,7 @@ from peermoe.transport.channel import PIPE_BYTES, Channel, Operation
 from peermoe.transport.stream import TlsStream, get_poller
 
 # Frames that arrive within this time share a wake-up of this process and of the coordinator.
-_READ_INTERVAL_S = 0.004
+_READ_INTERVAL_S = 0.008
 
 
 class FrontEndServer:
