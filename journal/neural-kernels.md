@@ -25,6 +25,8 @@ Between the two instruction sets, 41% of the notes differed at first. They now a
 | Simulated, 100 clinics, seed 103; percent at the clinics, and exported | ONNX Runtime | The kernels |
 |---|---|---|
 | `first/wordings`, 30 rounds, 1 MB | 65.1; 65.3 | 65.0; 65.1 |
+| `second/wordings`, the same | 61.8; 61.8 | 61.8; 61.8 |
+| `first/conflict`, the same | 76.4; 65.7 | 76.5; 65.4 |
 | BANKING77, 20 rounds, 2 MB | 92.9; 90.4 | 92.9; 90.7 |
 
 ## The rest of a prediction
@@ -46,4 +48,14 @@ cost each clinic 30 ms a round to save a request 0.6 ms.
 
 ## What remains
 
-Of about 7 ms, the encoder takes 3, reading the text 2, and the dense layers, the gate and opening the routed package the rest. HTTP comes on top.
+Three runs of each, side by side, with AVX2 and flushed caches, for a clinic with 297 notes. The last row includes [the cache of products](integer-products.md#the-cache-after-all) and a faster reading of notes.
+
+| CPU-ms | One note: median; p99 | First after a new version | Training | Fit |
+|---|---|---|---|---|
+| 0.4.0 | 7.5 to 9.6; 10 to 13 | 9 to 11 | 59 to 83 | 72 to 97 |
+| 0.5.0 | 8.8 to 11.9; 12 to 16 | 10 to 14 | 60 to 80 | 75 to 103 |
+| c6b07463 | 6.0 to 7.3; 9 to 11 | 7 to 9 | 39 to 46 | 34 to 45 |
+
+Through HTTP with a new connection each, a paused clinic's child took 10.7 to 11.8 CPU-ms a note, against 14.1 to 15.5 in 0.5.0. With a kept connection it took 9.5, of which 1.5 on its event loop.
+The kernels are now 27% of that. The interpreter and NumPy's dispatch are 58%, spread over some 1,700 calls with cold caches, none of which stands out. The aim of 5 ms would need the reading of a note in native code too.
+On a machine that loses half of its time to the hypervisor, a p99 of 20 ms remains out of reach.

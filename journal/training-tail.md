@@ -73,7 +73,7 @@ and 94.4 with a tenth of the bias's precision. So the factor, which sharpens log
 
 ## A budget in 0.6.0
 
-[The kernels](transformer-kernels.md) cut everybody's work to a third on AVX2. The remaining tail gets the deadline between batches that was not built above.
+[The kernels](transformer-kernels.md) cut everybody's work to 40% on AVX2. The remaining tail gets the deadline between batches that was not built above.
 
 | The budget | Verdict |
 |---|---|

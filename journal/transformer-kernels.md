@@ -22,7 +22,14 @@ CPU-ms of a hospital with 480 NEISS notes, on a busy Zen 5 whose CPUID hid AVX-5
 | The inner loop fully unrolled | 8.6; 17 | 243 | 130 | 83 |
 | Gradients through 8-bit matrices, as in [the neural encoder](neural-kernels.md) | 7.3; 14 | 188 | 109 | 90 |
 
-The last row's predictions differ only by noise.
+The last row's predictions differ only by noise. Opening a package without decoding its matrices then took the fit from about 80 to 60 ms. Three alternating runs:
+
+| | One note: median; p99 | First after a new version | General expert | Routed | Fit | Precomputation |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 12.9 to 19.1; 26 to 36 | 17 to 23 | 479 to 616 | 291 to 387 | 161 to 220 | 1,410 to 1,690 |
+| c6b07463 | 8.2 to 9.2; 16 to 19 | 12 | 206 to 223 | 110 to 129 | 59 to 71 | 750 to 770 |
+
+With dense experts, as in an export, each request packs its routed expert's matrices. A note then took 20 ms against 25, with AVX-512 in both.
 
 - **Wrong guess:** that intrinsics in an unrolled tile keep their sums in registers. GCC 12 spilled all of them around the loop: 6.2 ms a note with two iterations unrolled, 5.2 with four and 4.7 with all 16. Four, five or six rows a tile made no difference.
 - **8-bit gradients** differ from exact ones by under 3%. Adam's first step keeps only their signs, so a contribution differs by 12 to 20%, against 1 to 4% with 16 bits. The masks' random scaling changes it by 58%.
@@ -30,9 +37,15 @@ The last row's predictions differ only by noise.
 - **The prediction process** is now the transformer's default too, forked after the encoder is loaded. The tokenizer had started a thread for each core, which would have prevented the fork.
 - **Training has the event loop's priority,** as with the other shipped models, because a hospital that holds others' uploads was often the last author. That was not measured by itself.
 
+| `benchmarks.real_notes` on the NEISS diagnoses, seed 0 | Accuracy | Smallest quarter | Macro-F1 | Loss | CPU-s, with AVX-512 |
+|---|---|---|---|---|---|
+| 0.5.0, in bfloat16 | 56.13 | 54.74 | 57.63 | 1.218 | 2,398 |
+| 16 bits, before the unrolling | 56.00 | 54.79 | 57.68 | 1.217 | 1,082 |
+| With 8-bit gradients | 56.17 | 55.05 | 57.78 | 1.218 | 837 |
+
 ## The costs
 
-- [An earlier attempt](prediction-isolation.md#cpu-priority-in-050) to compute BERT's layers directly was rejected as a second implementation, for a gain of a quarter. This one gains a factor of two to three. Every start compares it with Hugging Face's model,
+- [An earlier attempt](prediction-isolation.md#cpu-priority-in-050) to compute BERT's layers directly was rejected as a second implementation, for a gain of a quarter. This one gains a factor of two to three. Every start compares it with Hugging Face's model (BERT-base and DistilRoBERTa differed by up to 0.001),
   and the tests compare its gradients with PyTorch's. Other architectures and processors still run Hugging Face's modules.
 - The installation needs a C compiler. Without one it still succeeds, for a coordinator or the built-in model, and an encoder that needs the kernels refuses to start. Falling back silently would halve its speed.
 - An export adds a routed expert's change before the rounding, and a clinic after it, so their probabilities differ by the rounding error. One test's tolerance rose from 1e-5 to 1e-4 for that.
