@@ -172,6 +172,27 @@ def test_missing_intent_delays_only_the_lineages_of_its_forecast(forecast, is_se
     assert bool(network.list_messages(control.Merge)) == is_sealed
 
 
+@pytest.mark.parametrize("is_served", [False, True])
+def test_broadcast_waits_briefly_until_the_last_followers_serve_their_merge(is_served):
+    network = MaskedNetwork(500)
+    network.announce_experts(authors := network.names[:9])
+    network.save_contributions(authors)
+    network.messages = network.list_messages(control.Merge)
+    network.complete_merge()
+
+    def list_recipients(elapsed_s):
+        network.set_clock(network.now + elapsed_s)
+        network.send_messages(None)
+        network.send_messages(None)
+        return network.get_latest(control.Heads).keys()
+
+    gateways = {peer.name for peer in network.machine._context.heads.describe_head(0).gateways}
+    assert list_recipients(0.05) == gateways.union(authors)
+    for name in authors if is_served else ():
+        network.send_messages(name, control.Served({0: 1}))
+    assert list_recipients(0.0 if is_served else 0.06) == set(network.names)
+
+
 def test_opening_reaches_the_slowest_author_first():
     network = MaskedNetwork(config=RoundConfig(interval_s=10))
     network.announce_experts([])

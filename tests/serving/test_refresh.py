@@ -83,6 +83,16 @@ def test_only_a_small_model_defers_other_experts_and_ends_them_by_the_deadline(h
     assert [update.head.expert for update in updates] == [1]
 
 
+def test_few_background_steps_are_in_flight_until_the_awaited_merge_is_installed():
+    driver = Driver(downlink_bytes_per_s=20 * STEP_SIZE)
+    driver.announce_versions(0)
+    driver.handle_events(events.RoundStarted([0], []))
+    driver.now = 100
+    assert len(driver.handle_events(Heads([create_head(expert, 1) for expert in range(1, 64)]))) == 3
+    (update,) = driver.handle_events(Heads([create_head(0, 1)]))
+    assert len(driver.finish_update(update)) == 17
+
+
 def test_whole_versions_are_fetched_a_few_at_a_time_once_the_steps_are_pruned():
     driver = Driver()
     assert [update.base for update in driver.announce_versions(*range(1, MAX_STEP_COUNT + 2))] == [None, None]

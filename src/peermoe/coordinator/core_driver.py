@@ -62,8 +62,9 @@ class CoreDriver:
         raise RefusalError("catching_up", "the coordinator reads the ledger again after an internal error")
 
     def is_merging(self) -> bool:
-        """Whether the open round has a lineage that is not merged, or whose head has not been sent."""
-        return not {self.view.get_progress().phase, self.committed_phase}.isdisjoint(("saving", "merging"))
+        """Whether the open round has a lineage that is not merged, or whose head is still on its way."""
+        phases = {self.view.get_progress().phase, self.committed_phase}
+        return not phases.isdisjoint(("saving", "merging")) or self.view.is_delivering()
 
     def is_past_peak(self) -> bool:
         """Whether work for which no round waits may use the event loop."""

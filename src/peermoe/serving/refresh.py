@@ -19,6 +19,9 @@ from peermoe.serving.versions import PackageId, ServedVersion
 MAX_FAILURE_COUNT = 4
 # Bounds the memory of downloads.
 _MAX_WINDOW_BYTES = 24 << 20
+# Background steps get this share of it from the last upload to the last awaited merge, whose step would queue
+# behind them.
+_AWAITING_WINDOW_SHARE = 0.15
 _MAX_HELD_BYTES = 2 * _MAX_WINDOW_BYTES
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DOUBLINGS = POLL_S / 4, 5
 # Deferred downloads start in time to end this long after the first head.
@@ -78,6 +81,8 @@ class RefreshCore:
         self._prefetches: list[events.PrefetchRequested] = []
         self._common_experts = [expert for expert in file_sizes if expert < 0]
         self._round_experts: list[int] = []
+        # Those of `_round_experts` that have not been updated in this round, until its closing.
+        self._awaited_experts: set[int] = set()
         self._upcoming_experts: list[int] = []
         self._unloaded_experts: list[int] = []
         self._reader_counts: Counter[int] = Counter()
@@ -137,7 +142,7 @@ class RefreshCore:
                 return list(self._prioritise_experts(event.experts))
             case events.RoundClosed():
                 self._end_deferral()
-                self._unloaded_experts = self._upcoming_experts
+                self._unloaded_experts, self._awaited_experts = self._upcoming_experts, set()
                 if len(self.heads) == len(self._file_sizes):
                     self._closed_rounds.append((event.round_number, self.list_head_versions()))
             case events.ExpertFollowed() if event.expert not in self._round_experts:
@@ -210,6 +215,7 @@ class RefreshCore:
         self._round_started_at, self._retry_count = now, 0
         self._round_experts, self._upcoming_experts = list(event.experts), sorted(event.upcoming_experts)
         self._unloaded_experts, self.unavailable = [], set()
+        self._awaited_experts = set(event.experts)
         self._reset_failures(event.experts)
         self._end_deferral()
         # A small model is installed on the event loop, where it would take the CPU time of the merges.
@@ -267,7 +273,10 @@ class RefreshCore:
                 # The steps that waited for the last package go first, or their backlog would grow with each.
                 if self._held_steps:
                     continue
-            if used_bytes[is_urgent, update.base is None] < self.window_bytes or (is_held and update.base):
+            window_bytes = self.window_bytes
+            if self._awaited_experts and update.base and not (is_urgent or event.is_uploading):
+                window_bytes *= _AWAITING_WINDOW_SHARE
+            if used_bytes[is_urgent, update.base is None] < window_bytes or (is_held and update.base):
                 self.active[key] = update
                 used_bytes[is_urgent, update.base is None] += update.size
                 if not is_prefetch:
@@ -341,6 +350,7 @@ class RefreshCore:
             del self.failure_counts[expert]
             self.unavailable.discard(expert)
             self._unreported[expert] = update.head.version
+            self._awaited_experts.discard(expert)
             self._has_urgent_report |= expert in self._round_experts
         elif not is_replanned:
             self.failure_counts[expert] += 1

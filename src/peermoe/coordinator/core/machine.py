@@ -196,7 +196,7 @@ class CoordinatorMachine:
         current = self._scheduler.round
         self._context.heads.flush_heads(
             current.filter_merged if current else set,
-            phase in ("saving", "merging"),
+            phase in ("saving", "merging") or bool(current and current.is_delivering()),
             current.filter_saved if current else set,
         )
         has_further_work = has_due_saves or bool(current and current.has_due_seals)

@@ -27,6 +27,8 @@ _MAX_MISSED_ROUND_COUNT = 2
 _TAIL_SHARE, _MIN_TAIL_COUNT = 0.125, 64
 _MIN_CLINICS_PER_OPEN = 5
 _MAX_TRAINING_S = 1800.0
+# The maximum is a download through a gateway and a relay. In a small fleet, other downloads hardly delay it.
+_DELIVERY_S_PER_CLINIC, _MAX_DELIVERY_S = 0.0002, 0.18
 # After this many contributions, the plans of the longest merges leave before further lineages are sealed.
 _MAX_SEALED_COUNT = 1500
 _MIN_CLINICS_PER_RETURNED = 300
@@ -115,6 +117,7 @@ class Round:
         self._awaiting_merge: set[str] = set()
         self._lineages: dict[int, _LineageRound] = {}
         self._unfinished: set[int] = set()
+        self._merged_at = -math.inf
         # At the last check of the seals: the clinics that were not awaited, and those whose Intent was.
         self._checked_clinics: tuple[set[str], set[str]] | None = None
         self._changed_lineages: set[int] = set()
@@ -136,6 +139,12 @@ class Round:
 
     def get_phase(self) -> str:
         return "saving" if self._collecting else "merging" if self._unfinished else "serving"
+
+    def is_delivering(self) -> bool:
+        """Whether the last merges' followers are fetching them. Other downloads would triple that time."""
+        max_delivery_s = min(_DELIVERY_S_PER_CLINIC * len(self._fleet.members), _MAX_DELIVERY_S)
+        is_recent = not self._unfinished and self._fleet.now < self._merged_at + max_delivery_s
+        return is_recent and bool(self.list_awaited_clinics(self._awaiting_served - self._not_serving))
 
     def is_awaited(self, clinic: str) -> bool:
         return self._fleet.members[clinic].is_live and clinic not in self._late
@@ -230,8 +239,8 @@ class Round:
         return clinics - self._awaiting_merge
 
     def filter_saved(self, clinics: set[str]) -> set[str]:
-        """Return those that have no upload left."""
-        return clinics - self._saving - self._awaiting_intent
+        """Return those that have no upload left, while any lineage has not finished."""
+        return clinics - self._saving - self._awaiting_intent if self._unfinished else set()
 
     def has_unsaved_work(self, clinic: str) -> bool:
         return clinic in self._saving or clinic not in self.participants
@@ -425,7 +434,7 @@ class Round:
                     self._add_experts(clinic, self.participants[clinic], [entry])
         self._count_inclusions(entry.weights, entry, is_new=record is not None)
         if not self._unfinished:
-            self.phase_started_at = self._fleet.now
+            self.phase_started_at = self._merged_at = self._fleet.now
 
     def advance_lineages(self) -> None:
         self.has_due_seals = False

@@ -123,6 +123,9 @@ class CoreView:
             current.is_extended,
         )
 
+    def is_delivering(self) -> bool:
+        return self._scheduler.round is not None and self._scheduler.round.is_delivering()
+
     def is_at_peak(self) -> bool:
         return self._scheduler.is_at_peak()
 
