@@ -51,6 +51,21 @@ One run of each on the shared machine, with the profiler. The second commit also
 | Repair | 31 CPU-s | 0.6 CPU-s |
 | Early seals | 4.9 CPU-s | 1.6 CPU-s |
 
+## From the last commit to the last clinic
+
+With 1,000 real clinics (a2c0c54f, rounds 3 to 9), the last commit came at 1.7 to 2.05 s, and the p99 at 2.4 to 2.8 s. Most clinics reported 0.17 to 0.2 s after their last commit, but the slowest took 0.55 to 0.9 s, in every tier.
+They were whole lineages, most often after a split or a late merge. Their own step was listed only together with 50 others. We infer that no root had pushed it, because subscriptions go to the previous head's holders, and that its
+download then met the broadcast's. In one round, a fifth of the rural clinics got the hot expert only after their early heads' steps, so the early heads above had harmed the p99.
+
+| Change | Expected effect; none is measured yet |
+|---|---|
+| The broadcast and the shared updates wait for the last followers, for at most 0.18 s. | An unpushed step takes about 0.2 s more than a pushed one, instead of 0.4. The other experts are listed 0.2 s later. |
+| The followers of a step whose roots or gateways have changed get its head at once. | They fetch it while they wait for the hot expert, for 0.3 to 0.4 s in the median. |
+| From 200 clinics on, followers and gateways get no other head during the merges. | Gateways had installed up to 50 experts while they were roots and relays. |
+| A clinic that awaits a merge keeps 0.15 s of background steps in flight, not 1 s. | That bounds the delay of its own step on a rural link. |
+
+Subscriptions at the current roots would remove the cause, but need the roots in every assignment.
+
 ## What stands in the way
 
 The core alone takes 1.0 CPU-s for a replayed round of 1,000 clinics, which is more than the target for the whole process. A quarter is saves, a sixth seals and plans, and a fifth follows the last heads. A seal is about 25 passes over
