@@ -1,6 +1,6 @@
 # Busy peers that count as stalled
 
-The bug is open. One defect of the failure detector is fixed, without a measurable effect on a round.
+One defect of the failure detector is fixed here, without a measurable effect on a round. [holder-path.md](holder-path.md#overload) has the later fix.
 
 ## The problem
 

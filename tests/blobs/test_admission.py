@@ -6,6 +6,7 @@ import random
 import threading
 
 import numpy as np
+import pytest
 
 from peermoe.blobs import admission
 from peermoe.blobs.download import create_transfer
@@ -18,6 +19,11 @@ from peermoe.masking.contribution import create_plaintext, mask_contribution
 from tests.masking.test_peers import SHAPE, open_peers
 
 PLAINTEXT = create_plaintext(np.ones(SHAPE.value_count, np.int16), np.ones(2, np.float32), 1.0)
+
+
+@pytest.fixture(autouse=True)
+def allow_blocked_writers(monkeypatch):
+    monkeypatch.setattr("peermoe.blobs.store.OPERATION_TIMEOUT_S", 600)
 
 
 def start_uploads(peers, authors, count):

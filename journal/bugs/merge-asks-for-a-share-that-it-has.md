@@ -1,0 +1,9 @@
+# A merge asked for the share that it already had
+
+**Found by** a developer (a model), with `python -m benchmarks.round_tail --clinics 30 --domains third-paused`. The other clinics' round took 3.8 to 4.1 s instead of 1.0, and one included only 92.5%.
+
+**Cause.** With an author and two of its holders paused, only a substitute's envelope can supply the missing seed. The coordinator asked the first substitute, which often has the remaining holder's share. The merge waited for its timeout of 2 s, and omitted the batch.
+
+**Fix.** It asks a substitute whose share completes the seeds, and waits only if there is one. Three seeds then took 1.9 to 2.4 s, with full inclusion. A fourth still took 3.8 s, because some copies to one recipient did not arrive in time; the cause is unknown.
+
+**Test.** `test_merge_asks_for_the_missing_share_when_an_author_and_two_holders_pause` in `tests/deterministic/test_hourly_rounds.py`.
