@@ -28,7 +28,8 @@ Costs are in points of accuracy, against the row above that was kept.
 | A second complaint, found by the gate's word vectors | Costs 0.6 to 4: a note's own findings are often as far from its complaint. |
 | A second complaint, found by its weight in the shared layer | `sore throat`: 351 to 29. Costs the second generator 1.0, where `known epilepsy` rightly lowers a seizure's acuity. **Without known conditions** it is free, and costs NEISS 0.3. |
 | The least weight of that complaint: 1 or **0.7** | With 1, one network missed `sore throat` at 0.996. With 0.7, `tender on palpation` no longer lowered chest pain, which cost it 0.5, so a word of care or course now qualifies a finding too. |
-| It must exceed the first complaint's by 0, **by 0.5** or twofold | With 0, two clauses that always occur together split, and a simulation test lost 3 points or more. `sore throat`: 29, 58 and 67 of 500. |
+| It must exceed the first complaint's by 0, **by 0.3**, by 0.5 or twofold | With 0, two clauses that always occur together split, and a simulation test lost 3 points or more. `sore throat`: 29, 40, 58 and 67 of 500. |
+| **The gate omits a clause only if half of its words are untrained** | With any one word, it omitted real complaints: an `apparently` in every clause cost 1.5 to 5 points against revision 2. It still costs 0.3 to 2.7, with less under-triage. The remark about the wrist then changes 31 of 217 on NEISS, instead of none. |
 | The same for a leading mild complaint | Costs 1 to 6, because `sore throat. +stridor` has the same form. It remains a known issue. |
 
 ## Cost
@@ -37,13 +38,13 @@ Revision 2 and 3 of the same weights, on a seed that chose nothing. Eight furthe
 
 | Model and notes | Accuracy | Under-triage | Over-triage | Those remarks | `sore throat` |
 |---|---|---|---|---|---|
-| `builtin`, first generator, `conflict`, 100 clinics | 73.9, 73.6 | 17.2, 14.9 | 3.4, 4.6 | 1.1, 0.0 | 65, 24 |
-| Second generator | 87.2, 86.7 | 7.0, 6.2 | 2.2, 3.2 | 0.2, 0.0 | 34, 5 |
+| `builtin`, first generator, `conflict`, 100 clinics | 74.0, 73.6 | 17.2, 14.9 | 3.4, 4.6 | 1.1, 0.0 | 65, 21 |
+| Second generator | 87.2, 86.7 | 6.9, 6.2 | 2.2, 3.2 | 0.2, 0.0 | 34, 4 |
 | Short rows, 6 clinics | 53.7, 53.8 | 49.7, 48.2 | 12.7, 13.4 | 5.0, 0.0 | 34, 0 |
 | The same with columns | 61.4, 61.5 | 33.0, 32.5 | 11.1, 11.2 | 3.4, 0.0 | 13, 0 |
-| `neural`, first generator, 16 clinics | 68.9, 69.7 | 21.8, 15.3 | 5.1, 6.5 | 8.2, 0.4 | 50, 17 |
+| `neural`, first generator, 16 clinics | 68.9, 69.7 | 21.8, 15.5 | 5.1, 6.5 | 8.2, 0.4 | 50, 12 |
 
-On the NEISS split that guided the settings, accuracy fell from 85.4 to 84.6 and under-triage from 69% to 61%. Its 17 diagnoses and its own two labels are no acuities, so their answers are unchanged.
+On the NEISS split that guided the settings, accuracy fell from 85.4 to 84.5 and under-triage from 69% to 61%. Its 17 diagnoses and its own two labels are no acuities, so their answers are unchanged.
 
 The transformer normalises its terms and weighs its encoder most, so removing a clause's logits does not apply to it. In six clinics, those remarks changed 4 of its 312 answers, and `sore throat` 19 of 39.
 

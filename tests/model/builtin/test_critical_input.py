@@ -106,3 +106,12 @@ def test_worse_vital_sign_beside_a_remark_is_never_milder(clinics, network):
 
 def test_low_blood_pressure_in_words_gets_no_mild_label(network):
     assert list_mild_findings(network, ["blood pressure noted very low", "was breathing, now not"]) == []
+
+
+def test_clause_with_one_untrained_word_keeps_its_expert(clinics, network):
+    texts = [text for clinic in clinics[:20] for text in clinic.test_texts]
+    routes, other_routes = (
+        network.trainers["0"].route_texts(notes, network.shared).experts
+        for notes in (texts, [text.replace(". ", " apparently. ", 1) for text in texts])
+    )
+    assert np.mean([route != other for route, other in zip(routes, other_routes, strict=True)]) < 0.02

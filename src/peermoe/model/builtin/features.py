@@ -130,9 +130,9 @@ class Clauses(NamedTuple):
     rows: Indices
     # Whether it is a part of the free text, and not the complaint.
     is_remark: NDArray[np.bool_]
-    # Whether it is a remark with untrained words, or a second, milder complaint. The gate omits these.
+    # Whether it is a remark of mostly untrained words, or a second, milder complaint. The gate omits these.
     is_unrelated: NDArray[np.bool_]
-    # Whether it is unrelated, or a remark whose pairs of words are new.
+    # Whether it is unrelated, or a later remark with a new word or new pairs of words.
     is_foreign: NDArray[np.bool_]
 
 

@@ -30,7 +30,7 @@ _MIN_COMPLAINT_WORD_COUNT: Final = 4
 # In logits between the last urgent and the first mild label. A trained clause with more is evidence.
 _MAX_NOISE, _MAX_NOISE_SUM = 0.5, 1.0
 # In the shared layer alone. With more, a later finding is a mild complaint of its own.
-_MIN_COMPLAINT_EFFECT: Final = 0.7
+_MIN_COMPLAINT_EFFECT, _MIN_COMPLAINT_MARGIN = 0.7, 0.3
 # No noise explains a lower probability of the urgent labels.
 _MIN_URGENT_PROBABILITY: Final = 0.01
 
@@ -66,7 +66,7 @@ class ClauseClassifier:
             is_remark &= features.token_indices[starts] < _find_cell_starts(features)[rows]
         if not (is_optional := is_remark & (ranks[complaints] > 0)).any():
             return Clauses(word_clauses, rows, is_remark, is_optional, is_optional)
-        is_unrelated = (untrained_counts >= trained_counts) | ((untrained_counts > 0) & ~has_complaint)
+        is_unrelated = untrained_counts >= trained_counts
 
         first, second = features.term_sources.T
         term_clauses = word_clauses[np.maximum(first, second) >> 1]
@@ -74,7 +74,10 @@ class ClauseClassifier:
         effects = np.bincount(term_clauses, weights * (is_trained_term & (first > 0)), count)
         # A note is as urgent as its worse complaint. A denial or a qualifier may lower its acuity.
         # Clauses that always occur together have similar weights.
-        if (is_second := effects > np.maximum(effects[complaints] + _MAX_NOISE, _MIN_COMPLAINT_EFFECT)).any():
+        if (
+            is_second := effects
+            > np.maximum(effects[complaints] + _MIN_COMPLAINT_MARGIN, _MIN_COMPLAINT_EFFECT)
+        ).any():
             is_second &= clause_flags & (COMPLAINT_FLAG | QUALIFIER_FLAG) == COMPLAINT_FLAG
             is_unrelated |= is_second & ~np.logical_or.reduceat(is_negated, starts)
         # An urgent finding among untrained words may need its own expert.
@@ -83,6 +86,7 @@ class ClauseClassifier:
         is_bigram = first & second & 1
         rare_counts = np.bincount(term_clauses, is_bigram * is_rare_term, count)
         is_new = (rare_counts > 0) & (2 * rare_counts >= np.bincount(term_clauses, is_bigram, count))
+        is_new |= (untrained_counts > 0) & ~has_complaint
         is_new &= (clause_flags & FINDING_FLAG == 0) & (indices > complaints)
         return Clauses(
             word_clauses, rows, is_remark, is_optional & is_unrelated, is_optional & (is_unrelated | is_new)
