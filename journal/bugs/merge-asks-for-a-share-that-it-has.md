@@ -4,6 +4,9 @@
 
 **Cause.** With an author and two of its holders paused, only a substitute's envelope can supply the missing seed. The coordinator asked the first substitute, which often has the remaining holder's share. The merge waited for its timeout of 2 s, and omitted the batch.
 
-**Fix.** It asks a substitute whose share completes the seeds, and waits only if there is one. Three seeds then took 1.9 to 2.4 s, with full inclusion. A fourth still took 3.8 s, because some copies to one recipient did not arrive in time; the cause is unknown.
+With all three holders paused, the author must send two shares, and nothing asked for the second before that timeout.
 
-**Test.** `test_merge_asks_for_the_missing_share_when_an_author_and_two_holders_pause` in `tests/deterministic/test_hourly_rounds.py`.
+**Fix.** It asks a substitute whose share completes the seeds, waits only if there is one, and asks again when a share has arrived. Ten seeds then took 1.9 to 2.5 s, with full inclusion.
+Between the two changes, one seed took 3.8 s because some copies to one recipient did not arrive in time. The cause is unknown, and it did not recur after unrelated changes.
+
+**Tests.** `test_merge_asks_for_the_missing_share_when_an_author_and_two_holders_pause` in `tests/deterministic/test_hourly_rounds.py`, and `test_outbound_authors_send_a_second_share_at_once_if_no_holder_is_left`.

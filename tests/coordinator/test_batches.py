@@ -578,6 +578,22 @@ def test_outbound_authors_send_their_shares_again_if_the_recipient_fails_too():
     assert {item.pin.clinic for item in requests} == set(AUTHORS)
 
 
+def test_outbound_authors_send_a_second_share_at_once_if_no_holder_is_left():
+    network = MaskedNetwork(9, outbound_names=AUTHORS)
+    network.announce_experts(AUTHORS)
+    network.save_contributions(AUTHORS, HOLDERS)
+    for name in HOLDERS:
+        network.set_liveness(name, False)
+    network.send_messages(None)
+    for _ in range(2):
+        requests, network.messages = dict(network.list_messages(control.SendShare)), []
+        assert requests.keys() >= set(AUTHORS)
+        for item in requests.values():
+            held = control.Held(item.pin, size=900, known_seeds=get_share_seeds(item.share_index))
+            network.report_blob(item.recipient.name, held)
+    assert list(map(len, network.list_planned_batches())) == [len(AUTHORS)]
+
+
 def create_grouped_network(group_sizes):
     """Return a network whose authors fill groups of 24 in order, and the authors of each group."""
     network = MaskedNetwork(sum(group_sizes))

@@ -34,6 +34,7 @@ from peermoe.coordinator.core.attempts import (
 from peermoe.coordinator.core.batches import EarlyBatches, list_openable_contributions, plan_batches
 from peermoe.coordinator.core.carried import Remainders, find_remainders
 from peermoe.coordinator.core.context import Context
+from peermoe.coordinator.core.keepers import list_keepers
 from peermoe.coordinator.core.key_shares import needs_further_keeper, request_share
 from peermoe.coordinator.core.saves import get_pending_pin
 from peermoe.durations import STALL_S
@@ -111,6 +112,8 @@ class MergeTracker:
         self._merges: dict[int, _Merge] = {}
         # lineage -> until when its authors may replace lost holders, or it waits for space; and what follows
         self._retries: dict[int, tuple[float, Callable[[], None]]] = {}
+        # A contribution that a retry awaits -> its key shares at the last request
+        self._share_counts: dict[Pin, int] = {}
         self._early = EarlyBatches(context)
         # lineage -> the round and the number of saves of its last early weighing, and the result
         self._early_scales: dict[int, tuple[int, int, MergeScale]] = {}
@@ -229,9 +232,14 @@ class MergeTracker:
             pins += [get_pending_pin(item)] if is_needed else []
         return pins
 
+    def _count_whole_shares(self, pin: Pin) -> int:
+        """A recipient with one seed still awaits the other sender."""
+        return len(list_keepers(self._context.holdings.get_reports(pin), lambda _: True))
+
     def _request_author_copy(self, pin: Pin) -> bool:
         context, pending = self._context, self._state.find_pending(pin.clinic, pin.expert, pin.base_version)
         assert pending
+        self._share_counts[pin] = self._count_whole_shares(pin)
         if pending.record.masking:
             return bool(request_share(context, pending, 0))
         if candidates := context.placement.rank_holders(pin.clinic, pending.record.lineage):
@@ -364,10 +372,14 @@ class MergeTracker:
             if fleet.now >= deadline or not (pins := self._list_author_only_pins(lineage)):
                 del self._retries[lineage]
                 send_plan()
-            elif has_changed:
-                # The recipient of a copy, or a further holder, may be the one that has failed.
-                for pin in pins:
+                continue
+            for pin in pins:
+                # The recipient of a copy, or a further holder, may be the one that has failed. And without
+                # any live holder, one share is not enough.
+                if has_changed or self._share_counts.get(pin) != self._count_whole_shares(pin):
                     self._request_author_copy(pin)
+        if not self._retries:
+            self._share_counts.clear()
         for merge in list(self._merges.values()):
             if has_changed or merge.attempt.needs_polling():
                 self._advance_merge(merge)
