@@ -64,6 +64,9 @@ download then met the broadcast's. In one round, a fifth of the rural clinics go
 | From 200 clinics on, followers and gateways get no other head during the merges. | Gateways had installed up to 50 experts while they were roots and relays. |
 | A clinic that awaits a merge keeps 0.15 s of background steps in flight, not 1 s. | That bounds the delay of its own step on a rural link. |
 
+One round of that run included only 99.11% of the rural tier. A clinic had woken just before the opening and was noticed just after it, so its nine contributions were omitted in addition to the budget's seven.
+A clinic that returns in the first 0.25 s now counts against the budgets with half of its contributions, which bounds that case at about 0.75% (calculated).
+
 Subscriptions at the current roots would remove the cause, but need the roots in every assignment.
 
 ## What stands in the way

@@ -155,6 +155,28 @@ def test_clinic_that_a_seal_omits_has_not_missed_the_round(author_count, is_seal
     assert (member.missed_round_count, member.is_stalled) == (0, False)
 
 
+@pytest.mark.parametrize(("returned_at", "is_sealed"), [(3.1, False), (3.5, True)])
+def test_clinic_that_returns_at_the_opening_uses_the_budget_of_omissions(returned_at, is_sealed):
+    driver = Driver(RoundConfig(minimum_clinics=len(CLINICS) + 210))
+    *authors, returned, straggler = (f"author-{index}" for index in range(210))
+    driver.now = 0.0
+    for name in (*authors, returned):
+        driver.connect_clinic(name, is_inbound=False)
+    driver.set_liveness(returned, False)
+    RoundDriver.advance_to(driver, 3.0)
+    driver.connect_clinic(straggler, is_inbound=False)
+    assert driver.view.get_round().elapsed_s == 0
+    RoundDriver.advance_to(driver, returned_at)
+    for name in (returned, straggler, *CLINICS, *authors):
+        driver.send_messages(name, control.Intent(1, {} if name in CLINICS else {0: 10}, [], None))
+    for name in authors:
+        pin = RoundDriver.declare_contribution(driver, name)
+        for holder in "bc":
+            driver.send_messages(holder, control.Held(pin, 1.0))
+    RoundDriver.advance_to(driver, returned_at + 0.1)
+    assert bool(driver.list_messages(control.Merge)) == is_sealed
+
+
 def test_clinic_that_is_slow_whenever_it_has_roles_gets_them_with_exponential_backoff():
     members = [Member(name) for name in AUTHORS]
     rounds_with_roles = []

@@ -32,6 +32,8 @@ _DELIVERY_S_PER_CLINIC, _MAX_DELIVERY_S = 0.0002, 0.18
 # After this many contributions, the plans of the longest merges leave before further lineages are sealed.
 _MAX_SEALED_COUNT = 1500
 _MIN_CLINICS_PER_RETURNED = 300
+# A clinic whose return is noticed this soon after the opening may have been running at the opening.
+_MAX_RETURN_DELAY_S = 0.25
 # For each missing Intent: to seal the groups without that clinic, and the lineages outside its forecast.
 _MIN_CLINICS_PER_MISSING_INTENT, _MIN_CLINICS_PER_FORECAST = 30, 100
 # The share is above a third, so that a failure of that many clinics is still noticed at once.
@@ -101,6 +103,8 @@ class Round:
         }
         # Clinics whose times in this round include an outage.
         self._interrupted: set[str] = set()
+        # Those of them that count against the budgets of omissions.
+        self._returned_at_opening: set[str] = set()
         # Clinics with a contribution that is neither saved nor withdrawn, and those with none left.
         self._saving: set[str] = set()
         self._saved: set[str] = set()
@@ -252,6 +256,8 @@ class Round:
             self._late.add(clinic)
         if absence_s > STALL_S or is_new_process:
             self._interrupted.add(clinic)
+            if self.elapsed_s <= _MAX_RETURN_DELAY_S:
+                self._returned_at_opening.add(clinic)
 
     def list_contributed_experts(self, clinic: str) -> set[int]:
         """Return those for which the ledger has the clinic's work on the head, or in or after this merge."""
@@ -553,7 +559,8 @@ class Round:
             return
         is_expired = timer.has_expired(now, len(self._saved), len(awaited))
         if awaited and timer.deadline < math.inf and not is_expired:
-            unsaved = (self._saving | self._awaiting_intent) - self._fleet.absent_names - self._interrupted
+            excused = self._fleet.absent_names | (self._interrupted - self._returned_at_opening)
+            unsaved = (self._saving | self._awaiting_intent) - excused
             if timer.can_omit_clinics(now, unsaved, self._saved, self._fleet.members, self._count_unsaved):
                 # This is no miss: later rounds await them as usual.
                 self._late |= awaited
@@ -577,7 +584,11 @@ class Round:
                 member.is_stalled = member.saved_round < self.number
 
     def _count_unsaved(self, clinic: str) -> int | None:
-        return len(self.participants[clinic].unsaved) if clinic in self.participants else None
+        count = len(self.participants[clinic].unsaved) if clinic in self.participants else None
+        if clinic in self._returned_at_opening:
+            # The budget of the slowest uplinks has a reserve of half a percent for the other half.
+            return ((count or self._state.genesis.model.experts_per_round) + 1) // 2
+        return count
 
     def _is_late_again(self, clinic: str) -> bool:
         """Whether the clinic is still training, and has missed a timer since it last saved in time."""
