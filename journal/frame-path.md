@@ -54,4 +54,4 @@ The target of 20 s for 12,000 clinics leaves 1.7 ms each, and is **missed**. At 
 A profile at 6,000 clinics on a busy machine had 2.6 ms for each: 1.0 in the transport, 0.9 in the Hello and the interrupted round, 0.25 in garbage collection, and 0.25 in the start and the ledger's replay.
 Each system call of the accept path releases the GIL to the handshake threads, and costs several times what it does alone.
 
-What stands in the way of both targets is the one process. TLS would have to end in front-end processes, which pass batches of frames and the sockets' statistics.
+What stands in the way of both targets is the one process. TLS would have to end in front-end processes, which pass batches of frames. [It now does.](front-ends.md)
