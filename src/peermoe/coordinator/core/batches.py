@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -59,25 +59,25 @@ class EarlyBatches:
         self._context = context
         self._seals: dict[int, _EarlySeals] = {}
 
-    def take_complete_groups(self, lineage: int, awaited: Set[str]) -> set[str]:
+    def take_complete_groups(self, lineage: int, awaited: Set[str]) -> list[Pending]:
         """Return the unsealed contributions of the groups that have just lost their last `awaited` author."""
         state, groups = self._context.state, self._context.placement.list_group_members(lineage)
         if len(groups) < 2 or not state.genesis.is_masked:
-            return set()
+            return []
         seals = self._get_seals(lineage)
         taken = seals.group_indices
         complete = [i for i, authors in enumerate(groups) if i not in taken and authors.isdisjoint(awaited)]
         if _MAX_EARLY_SEAL_COUNT * len(complete) < len(groups) or len(taken) >= _MAX_EARLY_GROUP_COUNT:
-            return set()
+            return []
         unsealed = self._list_unsealed(lineage)
-        remaining = set(unsealed.values())
+        remaining = set(map(_get_clinic, unsealed))
         for index in complete:
             # The last authors need further clinics for their batch.
-            if len(remaining - groups[index]) >= _MIN_SEPARATE_CLINIC_COUNT:
+            if len(remaining) - len(remaining & groups[index]) >= _MIN_SEPARATE_CLINIC_COUNT:
                 taken.add(index)
                 remaining -= groups[index]
                 seals.sealed_members |= groups[index]
-        return {identity for identity, clinic in unsealed.items() if clinic not in remaining}
+        return [item for item in unsealed if item.record.clinic not in remaining]
 
     def list_latecomers(self, lineage: int) -> set[str]:
         """Return the contributions that were not awaited and have missed their group's seal, if they are few.
@@ -86,7 +86,8 @@ class EarlyBatches:
         """
         if not (members := self._get_seals(lineage).sealed_members):
             return set()
-        late = {identity for identity, clinic in self._list_unsealed(lineage).items() if clinic in members}
+        unsealed = (item.record for item in self._list_unsealed(lineage))
+        late = {record.contribution_id for record in unsealed if record.clinic in members}
         pending_count = len(self._context.state.lineages[lineage].pending)
         return late if _MIN_MERGED_PER_LATECOMER * len(late) <= pending_count else set()
 
@@ -105,24 +106,22 @@ class EarlyBatches:
             self._seals[lineage] = _EarlySeals(round_number)
         return self._seals[lineage]
 
-    def _list_unsealed(self, lineage: int) -> dict[str, str]:
-        """Return the author of each unsealed contribution on the head's bases."""
+    def _list_unsealed(self, lineage: int) -> list[Pending]:
+        """Return those on the head's bases."""
         generation = self._context.state.get_head(lineage).generation
-        return {
-            identity: item.record.clinic
-            for identity, item in self._context.state.lineages[lineage].pending.items()
-            if not item.batch and item.record.masking and item.masking.generation == generation
-        }
+        return [
+            item
+            for item in self._context.state.lineages[lineage].pending.values()
+            if not item.batch and (masking := item.record.masking) and masking.generation == generation
+        ]
 
 
 def list_openable_contributions(
-    context: Context, lineage: int, excluded: Container[str], is_usable: Callable[[str], bool]
+    context: Context, lineage: int, candidates: Collection[Pending], is_usable: Callable[[str], bool]
 ) -> list[HeldContribution]:
-    """Return the whole batches that usable peers can open, and the contributions that can form new ones."""
+    """Return the `candidates` in whole batches that usable peers can open, or that can form new ones."""
     chain, fleet = context.state.lineages[lineage], context.fleet
-    holder_lists = {
-        masking.key_holders for item in chain.pending.values() if (masking := item.record.masking)
-    }
+    holder_lists = {masking.key_holders for item in candidates if (masking := item.record.masking)}
     openers = {name for names in holder_lists for name in names[:SHARE_COUNT]}
 
     def is_source(name: str) -> bool:
@@ -138,9 +137,9 @@ def list_openable_contributions(
     previous_holders, previous_sources, get_reports = dict[str, int](), None, context.holdings.get_reports
     # By the sequence of their batch, which is 0 until they are sealed, and by their generation.
     groups: dict[tuple[int, int], list[HeldContribution]] = defaultdict(list)
-    for identity, pending in chain.pending.items():
+    for pending in candidates:
         author, masking = pending.record.clinic, pending.record.masking
-        if not masking or identity in excluded:
+        if not masking:
             continue
         if fleet.revocations and not pending.batch and fleet.is_retiring(author):
             continue

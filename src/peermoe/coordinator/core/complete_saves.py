@@ -6,8 +6,7 @@ Whatever is left in the group takes the general path of `saves.py`, which also g
 
 import math
 from collections.abc import Callable, Iterator
-from functools import lru_cache
-from typing import Any, TypeVar
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -25,8 +24,6 @@ from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.model.protocol import SHARED
 from peermoe.protocol.control import HELD_ROW, Declaration, HeldGroup, Receipt
 
-T = TypeVar("T")
-
 _ALL_SHARES = frozenset(map(get_share_seeds, range(SHARE_COUNT)))
 
 
@@ -34,12 +31,6 @@ def round_norm(norm: float) -> float:
     """Keep 11 significant bits. Full precision would take a seventh of the compressed ledger."""
     mantissa, exponent = math.frexp(norm)
     return math.ldexp(round(mantissa * 2048), exponent - 11)
-
-
-@lru_cache(maxsize=1 << 13)
-def intern_value(value: T) -> T:
-    """Return an earlier equal object. A group's records then share their strings, which stay in the cache."""
-    return value
 
 
 class _HolderRows:
@@ -82,7 +73,7 @@ def save_complete_contributions(
     estimates = estimate_norms([sketches for _, _, sketches in confirmed])
     saves, added, suffix = [], [], format_contribution_id("", expert, head.number)
     for (reports, declaration, _), estimate in zip(confirmed, estimates, strict=True):
-        masking, author = intern_value(declaration.masking), reports.pin.clinic
+        masking, author = declaration.masking, reports.pin.clinic
         assert masking
         assert estimate is not None
         try:

@@ -6,11 +6,16 @@ waits for the buffer, because all groups are due once the round has reached its 
 
 from collections.abc import Callable, Set
 from dataclasses import dataclass, field
-from typing import Protocol
+from functools import lru_cache
+from typing import Protocol, TypeVar
+
+from msgspec.structs import replace
 
 from peermoe.coordinator.core.context import Context
 from peermoe.model.aggregation import SHARE_COUNT
 from peermoe.protocol.control import Declare, HeldGroup
+
+T = TypeVar("T")
 
 # Bounds the delay of a receipt while many authors are slow. It is a quarter of `Welcome.max_answer_delay_s`.
 _MAX_DELAY_S_PER_CLINIC = 0.001
@@ -39,6 +44,22 @@ class BufferedGroup:
     copy_count: int = 0
     # Of confirmed contributions, as last computed.
     due_count: float = 0.0
+
+
+@lru_cache(maxsize=1 << 13)
+def intern_value(value: T) -> T:
+    """Return an earlier equal object. A group's records then share their strings, which stay in the cache."""
+    return value
+
+
+def _share_fields(message: Declare) -> Declare:
+    """Freeing its 15 repeated objects now is cheaper than after they have left the CPU's cache."""
+    declaration = message.declaration
+    masking, base_digest, key_hints = intern_value(
+        (declaration.masking, declaration.base_digest, message.key_hints)
+    )
+    declaration = replace(declaration, masking=masking, base_digest=base_digest)
+    return replace(message, declaration=declaration, key_hints=key_hints)
 
 
 class GroupBuffer:
@@ -70,7 +91,7 @@ class GroupBuffer:
         if is_repeated or is_resumed or not is_ordinary:
             self.release_group(group)
             return False
-        group.declarations[clinic] = message
+        group.declarations[clinic] = _share_fields(message)
         return True
 
     def add_reports(self, holder: str, message: HeldGroup) -> bool:

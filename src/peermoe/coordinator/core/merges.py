@@ -138,10 +138,11 @@ class MergeTracker:
     ) -> list[HeldContribution]:
         """Return the unmasked ones with a live holder, and the masked ones that `is_usable` peers open."""
         pending = self._state.lineages[lineage].pending
-        items = [item for key, item in pending.items() if key not in excluded and not item.record.masking]
+        included = [item for key, item in pending.items() if key not in excluded]
+        items = [item for item in included if not item.record.masking]
         if (fleet := self._context.fleet).revocations:
             items = [item for item in items if not fleet.is_retiring(item.record.clinic)]
-        masked = list_openable_contributions(self._context, lineage, excluded, is_usable)
+        masked = list_openable_contributions(self._context, lineage, included, is_usable)
         return list_held_contributions(self._context, items) + masked
 
     def seal_complete_groups(
@@ -153,11 +154,9 @@ class MergeTracker:
         them, a coefficient is the one that the merge would choose.
         """
         context, pending = self._context, self._state.lineages[lineage].pending
-        if not (identities := self._early.take_complete_groups(lineage, awaited)):
+        if not (complete := self._early.take_complete_groups(lineage, awaited)):
             return
-        held = list_openable_contributions(
-            context, lineage, pending.keys() - identities, context.fleet.is_reachable
-        )
+        held = list_openable_contributions(context, lineage, complete, context.fleet.is_reachable)
         if not held:
             return
         held_ids = {item.pending.record.contribution_id for item in held}

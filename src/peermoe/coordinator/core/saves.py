@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from peermoe.blobs.store import Pin
-from peermoe.coordinator.core.complete_saves import intern_value, round_norm, save_complete_contributions
+from peermoe.coordinator.core.complete_saves import round_norm, save_complete_contributions
 from peermoe.coordinator.core.context import Context
-from peermoe.coordinator.core.group_buffer import BufferedGroup, GroupBuffer, SavingRound
+from peermoe.coordinator.core.group_buffer import BufferedGroup, GroupBuffer, SavingRound, intern_value
 from peermoe.coordinator.core.holdings import Reports
 from peermoe.coordinator.core.keepers import (
     Keepers,
