@@ -22,7 +22,7 @@ def open_network_with_stale_deltas(follows_flood):
         next(node for node in network.coordinators if node is not active).stop_process()
         clinic, stale_base = network.clinics["clinic-0"], network.get_context().state.get_head(0)
         # The history must exceed what the buckets hold.
-        for _ in range(ROUND_COUNT if follows_flood else 3 * ROUND_COUNT // 2):
+        for _ in range(ROUND_COUNT if follows_flood else 2 * ROUND_COUNT):
             network.run_round()
             network.advance_time(1)
         if follows_flood:
