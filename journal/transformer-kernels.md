@@ -43,6 +43,10 @@ With dense experts, as in an export, each request packs its routed expert's matr
 | 16 bits, before the unrolling | 56.00 | 54.79 | 57.68 | 1.217 | 1,082 |
 | With 8-bit gradients | 56.17 | 55.05 | 57.78 | 1.218 | 837 |
 
+At ad28a9e8, the dispositions scored 88.1 with an AUROC of 85.2, and BANKING77 92.6. The published figures are 88.2, 85.1 to 85.2, and 92.6. The simulator has no training budget.
+
+Through the API during rounds (`benchmarks.predict --single-notes --one-core`, one run each, on cores shared with other jobs), the median fell from 23 to 25 ms to 11 to 12, and the p99 from 62 to 76 ms to 42. That still **misses** 40.
+
 ## The costs
 
 - [An earlier attempt](prediction-isolation.md#cpu-priority-in-050) to compute BERT's layers directly was rejected as a second implementation, for a gain of a quarter. This one gains a factor of two to three. Every start compares it with Hugging Face's model (BERT-base and DistilRoBERTa differed by up to 0.001),
