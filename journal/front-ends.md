@@ -59,6 +59,8 @@ The whole coordinator thus uses 9% **more** CPU time. In `benchmarks.frames`, a 
 ## What stands in the way
 
 - **The core.** At 1,200 clinics the main thread is 82% interpreter and 5% kernel, and the transport and the sessions are about a quarter of it, with no function above 3%. The front ends alone use 0.65 of the target's 0.8 CPU-s, for 21 frames a clinic.
+- **12,000 clinics.** One round took 59 s, with 41 CPU-s in the main thread and 12 in the front ends. After a restart, all were live in 79 s, and the interrupted round merged only 86%. In a second run, the front ends and the simulated clinics waited for a core
+  over twice as long as they ran, so these times say little; we have no run without front ends beside them. Reconnection is bound by the main thread, at 3.5 ms a clinic against 2.4 ms in the front ends. Earlier, 7,200 clinics took 11.6 s a round, and 6,000 reconnected in 10.3 s.
 - **Tokens.** With a small allowance and fast rounds, a coordinator asks every clinic for a refill whenever one is low. That was a sixth of the frames with 1,000 simulated clinics and 64 kB experts. Asking few clinics for more would remove most.
 - **A clinic's handshakes.** Splits at 1,000 simulated clinics named 49,500 new pairs in one round, and later rounds 750 to 1,450. OpenSSL 3.0 takes 3 ms for both ends, and Python cannot stop it from sending the authority's certificate.
   Otherwise the transport is about 16% of a built-in clinic's time (60 clinics), with 75 writes a round, of which 14 are probes or their answers.
