@@ -64,7 +64,8 @@ The cause was the strong proximal term for unordered labels, which keeps five we
 | **The slope, with the weaker proximal term** | 64.4 | 56.7 |
 | Slope and curvature, with the weaker term | 63.1 | 56.9 |
 
-Trainers can no longer undo the part of an API contribution to a routed expert that lies off the scale. The suite `hourly` was not repeated.
+Trainers can no longer undo the part of an API contribution to a routed expert that lies off the scale.
+A new complaint scored 91.5 instead of 90.1. A changed practice scored 66.9 instead of 68.6, which is two of its 121 notes.
 
 ## What stands in the way
 
