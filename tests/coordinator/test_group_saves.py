@@ -100,6 +100,19 @@ def test_absent_authors_do_not_delay_their_group(network):
     assert network.list_saves().keys() == set(others)
 
 
+def test_holder_that_fails_before_its_first_report_does_not_delay_its_group(network):
+    for author in network.groups[0]:
+        declaration = network.declare_contribution(author)
+        network.report_shares(author, declaration, [1, 2])
+    assert not network.list_saves()
+    network.set_liveness(declaration.masking.key_holders[0], False)
+    network.send_messages(None)
+    # The other authors need a substitute's copy, so the buffer's timeout adds no save.
+    saved = network.list_saves()
+    network.advance_time(0.5)
+    assert saved and network.list_saves() == saved
+
+
 def test_slow_authors_delay_the_receipts_of_their_group_for_a_bounded_time(network):
     late, *others = network.groups[0][:10]
     network.save_contributions(others)
