@@ -34,6 +34,8 @@ from peermoe.storage.cached_record import encode_record
 
 # In periods of DEFERRAL_S. It bounds the age of the bundle that a crash leaves for `export --offline`.
 _MAX_STORED_AGE = 12
+# Quick rounds shorten that, because a restart downloads every version since the stored ones before it trains.
+_MAX_STORED_ROUND_COUNT, _MIN_STORED_AGE = 4, 3
 _MAX_RETRY_DELAY_S = 60.0
 _STORE_NICENESS = 10
 # A fit that takes over POLL_S starts once no version has arrived for this share of its duration. See
@@ -339,15 +341,16 @@ class LatestChannel:
     async def _save_bundles(self) -> None:
         """Write once the bundle has stopped changing between rounds, otherwise periodically, and at exit."""
         try:
-            age = 0
+            age = stored_round = 0
             while True:
                 bundle = self.bundle
                 await asyncio.sleep(DEFERRAL_S)
                 age = age + 1 if self._weights.unsaved_experts or self.bundle is not self._saved_bundle else 0
                 # The files of a whole model would delay the fsyncs of the round's contributions.
                 is_settled = bundle is self.bundle and not self._model.is_round_open
-                if age and (is_settled or age >= _MAX_STORED_AGE):
-                    age = 0
+                is_behind = self._model.closed_round_count - stored_round >= _MAX_STORED_ROUND_COUNT
+                if age and (is_settled or age >= (_MIN_STORED_AGE if is_behind else _MAX_STORED_AGE)):
+                    age, stored_round = 0, self._model.closed_round_count
                     await self._save_in_background()
         except asyncio.CancelledError:
             self._save_bundle(self.bundle, self._describe_bundle())

@@ -62,6 +62,8 @@ class LocalModel:
         self.round_experts: Sequence[int] = ()
         # Whether a round with such experts has not closed yet.
         self.is_round_open = False
+        # Since this process started.
+        self.closed_round_count = 0
         self.changed = Signal()
         # Bytes of background downloads.
         self.refresh_bytes = 0
@@ -153,6 +155,7 @@ class LocalModel:
     def report_when_current(self, round_number: int) -> None:
         """Tell the coordinator once every head that is known now is served."""
         self.is_round_open = False
+        self.closed_round_count += 1
         self._handle_event(events.RoundClosed(round_number))
         self._flush_core()
 
