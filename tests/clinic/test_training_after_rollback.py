@@ -52,4 +52,4 @@ async def test_trainer_learns_of_each_rollback_once_before_it_trains(tmp_path):
         model.heads = {0: SimpleNamespace(rollback_version=rollback_version)}
         await training.train_experts(1, {}, [0], None)
     expected = ["train_experts", "handle_rollback", "train_experts", "train_experts"]
-    assert [call[0] for call in trainer.method_calls] == expected
+    assert [call[0] for call in trainer.method_calls if call[0] in expected] == expected

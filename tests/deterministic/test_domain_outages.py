@@ -147,8 +147,13 @@ def test_layout_bug_can_still_be_put_back(name):
 def test_layout_schedules_detect_the_bug(name):
     # Only about one schedule in 60 reaches this bug, and the earlier seeds would take minutes.
     first_seed = 63 if name == "save-after-author-failure" else 0
-    (result,) = run_schedules(f"--layouts 150 --first-seed {first_seed} --mutations {name}")
-    (failure,) = result["failures"].values()
+    while True:
+        (result,) = run_schedules(f"--layouts 150 --first-seed {first_seed} --mutations {name}")
+        ((seed, failure),) = result["failures"].items()
+        # The ledger's own rule stops some schedules first, which does not show that the oracle finds the bug.
+        if "RuleViolationError: the holders share a domain" not in failure or int(seed) >= 150:
+            break
+        first_seed = int(seed) + 1
     assert "\nAssertionError: P" in failure
 
 
