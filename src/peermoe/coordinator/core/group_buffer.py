@@ -62,11 +62,6 @@ def _share_fields(message: Declare) -> Declare:
     return replace(message, declaration=declaration, key_hints=key_hints)
 
 
-def _has_share_holder(group: BufferedGroup, names: Set[str]) -> bool:
-    maskings = {message.declaration.masking for message in group.declarations.values()}
-    return any(masking and not names.isdisjoint(masking.key_holders[:SHARE_COUNT]) for masking in maskings)
-
-
 class GroupBuffer:
     def __init__(self, context: Context, on_due: Callable[[BufferedGroup], None]) -> None:
         self._context = context
@@ -134,9 +129,6 @@ class GroupBuffer:
             self._absent_names = set(self._context.fleet.absent_names)
             for group in self._waiting:
                 group.due_count = 0.0
-                # A holder that failed before its first report leaves the group short of copies.
-                if _has_share_holder(group, self._absent_names):
-                    group.due_at = 0.0
         self._round = current
         self._is_in_tail = current is None or current.is_in_tail(copy_count // SHARE_COUNT)
         return [group for group in self._waiting if self._is_in_tail or self._is_due(group)]
