@@ -204,6 +204,24 @@ async def test_client_without_a_certificate_gets_no_connection_from_a_front_end(
         await wait_until(lambda: not any(item.streams for item in coordinator.pool.front_ends))
 
 
+async def test_server_name_does_not_select_a_front_end(tmp_path):
+    def select_protocol():
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.set_alpn_protocols([tls.HTTP_PROTOCOL])
+        plain = socket.create_connection(split_address(coordinator.address), 60)
+        with context.wrap_socket(plain, server_hostname="peermoe.example.org") as client:
+            return client.selected_alpn_protocol()
+
+    async with open_coordinator(tmp_path) as coordinator:
+        await coordinator.connect_node("first")
+        adopted = []
+        for front_end in coordinator.pool.front_ends:
+            front_end.adopt_stream = adopted.append
+        assert await asyncio.to_thread(select_protocol) == tls.HTTP_PROTOCOL
+        assert coordinator.pool.front_ends and not adopted
+
+
 async def test_front_ends_present_a_renewed_certificate(tmp_path):
     async with open_coordinator(tmp_path) as coordinator:
         for name in ("first", "second"):

@@ -16,7 +16,8 @@ WITNESS_ROLE = "witness"
 # The ALPN name with which a client selects enrolment at a coordinator. Nodes do not offer it.
 HTTP_PROTOCOL = "http/1.1"
 # A clinic offers this name, which no server selects. A coordinator passes such a client to a front end.
-CLINIC_PROTOCOL = "peermoe"
+# It is searched in the whole ClientHello, so it has a character that no server name can have.
+CLINIC_PROTOCOL = "peermoe/clinic"
 # A client also offers this prefix and the start of its key as an ALPN name, which no server selects. Before
 # the handshake, nothing else distinguishes the clients behind one address.
 KEY_HINT_PATTERN = re.compile(rb"key-[0-9a-f]{4}")
