@@ -3,6 +3,7 @@
 import pytest
 
 from peermoe.coordinator.core.events import EnrolmentDecided
+from peermoe.coordinator.monitor import Monitor
 from peermoe.data.links import Link
 from peermoe.errors import RefusalError
 from peermoe.ledger.records import LossAccepted
@@ -132,8 +133,11 @@ def test_domain_with_most_witnesses_waits_for_a_witness_of_another():
         )
         network.run_until(check.done)
         assert "only one domain's witnesses" in check.result()
+        monitor = Monitor(service)
+        assert active.process.run_function(monitor.has_commit_quorum)
         west.stop_process()
         network.advance_time(10)
+        assert not active.process.run_function(monitor.has_commit_quorum)
         active.process.run_function(service.get_core().send_event, EnrolmentDecided([LossAccepted()]))
         network.advance_time(30)
         assert service.progress.sequence < service.get_view().state.sequence

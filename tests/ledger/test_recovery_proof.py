@@ -136,6 +136,15 @@ def test_domain_with_a_majority_commits_nothing_that_its_old_disks_would_lose(wi
     assert "new" in Writer(witnesses, NAMES, recovery).state.joined_sequences
 
 
+@pytest.mark.parametrize("host", "ad")
+def test_witness_stays_in_its_domain_after_its_host_is_revoked(witnesses, host):
+    writer = declare_domains(witnesses, "xxxyz")
+    writer.append_record(NodeRevoked(name=host, role="clinic", keys=(host,), reason="left"))
+    assert writer.replicate_log(NAMES)
+    assert not writer.commit_join("new", "abc")
+    assert writer.replicate_log("abce")
+
+
 @pytest.mark.parametrize("layout", ["xxxyy", "xxxxy", "xxxxx"])
 def test_smaller_of_two_domains_can_fail(witnesses, layout):
     writer = declare_domains(witnesses, layout)

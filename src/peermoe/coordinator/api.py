@@ -130,7 +130,9 @@ class CoordinatorApi:
             metrics["round_deadline_seconds"] = metrics.pop("round_deadline_s")
             metrics["allowance_period_seconds"] = metrics.pop("allowance_period_s")
             metrics["token_wait_seconds"] = metrics.pop("token_wait_s")
-            metrics |= {"ready": 1, "connected_witness_count": len(status.connected_witnesses)}
+            # One domain's majority confirms a read, but may not commit.
+            metrics["ready"] = self._monitor.has_commit_quorum()
+            metrics["connected_witness_count"] = len(status.connected_witnesses)
             metrics["catching_up_witness_count"] = len(status.catching_up_witnesses)
             metrics["problems_total"] = self._service.get_view().problem_counts.total()
             metrics["is_finished"] = status.phase == "finished"

@@ -308,7 +308,10 @@ class LedgerDriver:
             wait = f"{wait}; {_describe_missing_claim(', '.join(unclaimed))}"
         if self._machine and self.membership.has_majority(responsive) and not self.can_commit(responsive):
             absent = ", ".join(sorted(set(self._witnesses) - responsive))
-            wait = f"{wait}; a commit needs witnesses in two domains, so start one of {absent}"
+            wait = (
+                f"{wait}; a commit needs witnesses in two domains, so start one of {absent}, or, only if "
+                "they cannot return, replace each with `invite --recover`"
+            )
         if isinstance(self._machine, Recovery) and self._machine.is_waiting:
             wait = f"{wait}; those that have answered do not prove yet that they have every committed record"
         if isinstance(self._machine, Replication) and (names := self._machine.list_unconfirmed()):

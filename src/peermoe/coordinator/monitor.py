@@ -54,9 +54,13 @@ class Monitor:
                     absent.add(name)
         return (absent | ledger.list_stalled_witnesses()).intersection(ledger.membership.names)
 
+    def has_commit_quorum(self) -> bool:
+        ledger = self._service.ledger
+        return ledger.can_commit(set(ledger.membership.names).difference(self.list_absent_witnesses()))
+
     def check_ready(self) -> None:
         self._service.get_core()
-        if 2 * len(self.list_absent_witnesses()) >= len(self._service.ledger.membership.names):
+        if not self.has_commit_quorum():
             raise RefusalError("ledger_unavailable", self._service.ledger.describe_wait())
 
     def build_clinic(

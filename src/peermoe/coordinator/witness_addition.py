@@ -39,7 +39,7 @@ async def add_witnesses(
                 core.send_event(EnrolmentDecided([WitnessesAdded(names=state.joining_witnesses)]))
         elif (
             names := state.membership.choose_additions(
-                list_ready_witnesses(ledger), state.domains.get_witness_domain
+                list_ready_witnesses(ledger), state.domains.get_host_domain
             )
         ) and ledger.can_commit(ledger.connections.keys() - ledger.list_stalled_witnesses(), names):
             with contextlib.suppress(RefusalError):

@@ -21,6 +21,8 @@ class DomainIndex(msgspec.Struct):
     storage_peers: set[str] = set()
     # witness -> the member that last joined with it
     witness_hosts: dict[str, str] = {}
+    # witness -> the domain of its revoked host. The witness may still run and vote there.
+    revoked_host_domains: dict[str, str] = {}
     # By inbound member, the public key to which authors encrypt its key shares.
     share_keys: dict[str, bytes] = {}
     # By domain, the last recorded owner of a share key that could hold a copy.
@@ -50,6 +52,7 @@ class DomainIndex(msgspec.Struct):
             self.share_keys[name] = record.share_key
         if record.witness:
             self.witness_hosts[record.witness] = name
+            self.revoked_host_domains.pop(record.witness, None)
         return self._update_domains([name])
 
     def add_assignment(self, record: DomainAssigned) -> dict[str, str]:
@@ -67,6 +70,9 @@ class DomainIndex(msgspec.Struct):
         }
 
     def remove_member(self, name: str) -> dict[str, str]:
+        for witness, host in self.witness_hosts.items():
+            if host == name:
+                self.revoked_host_domains[witness] = self.by_clinic.get(name, "")
         self._forget_declarations(name)
         self.assigned.pop(name, None)
         return self._update_domains([name])
@@ -90,6 +96,11 @@ class DomainIndex(msgspec.Struct):
         return sorted(self.unannounced_holders.union(names))
 
     def get_witness_domain(self, witness: str) -> str | None:
+        """For quorums. Unlike `get_host_domain`, which stored additions passed, it outlasts a revocation."""
+        domain = self.get_host_domain(witness)
+        return self.revoked_host_domains.get(witness) if domain is None else domain
+
+    def get_host_domain(self, witness: str) -> str | None:
         """Return None for a witness without a host, and an empty string if that has no domain."""
         return self.by_clinic.get(host, "") if (host := self.witness_hosts.get(witness)) else None
 

@@ -447,7 +447,7 @@ class LedgerState(msgspec.Struct, kw_only=True, dict=True):
                 self.invitations.unused.pop(record.invitation.partition("/")[0], None)
             case records.WitnessesJoining():
                 _check_rule(all(self.get_keys("witness", name) for name in record.names), "no key", record)
-                is_allowed = self.membership.allows_addition(record.names, self.domains.get_witness_domain)
+                is_allowed = self.membership.allows_addition(record.names, self.domains.get_host_domain)
                 _check_rule(is_allowed, "the witnesses are not new, or not spread over the domains", record)
                 self.joining_witnesses = record.names
             case records.WitnessesAdded():
