@@ -6,7 +6,8 @@ from unittest import mock
 
 import pytest
 
-from peermoe.errors import RefusalError
+from peermoe.errors import InputError, RefusalError
+from peermoe.storage.database import open_database
 from tests.blobs.test_store import corrupt_blob, create_entry, open_store
 
 ENTRIES = [create_entry(54_000, seed) for seed in range(100)]
@@ -37,6 +38,14 @@ async def test_contributions_share_files_that_are_deleted_with_their_last_blob(t
         assert await read_blobs(store, ENTRIES) == [True, *[False] * 98, True]
         await release_entries(store, ENTRIES)
         assert list_files(tmp_path) == []
+
+
+async def test_release_without_packs_refuses_the_store(tmp_path):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:1])
+    # Release 0.5.0 had two versions.
+    with pytest.raises(InputError, match="this release reads 2"):
+        open_database(tmp_path / "blobs.sqlite", ["", ""], is_durable=True)
 
 
 async def test_under_a_disk_limit_each_release_frees_its_space(tmp_path):

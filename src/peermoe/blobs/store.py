@@ -42,6 +42,8 @@ CREATE TABLE pins (pin BLOB PRIMARY KEY, metadata BLOB) WITHOUT ROWID;
 CREATE TABLE blobs (digest TEXT PRIMARY KEY, size INTEGER, content BLOB)
 """,
     "ALTER TABLE pins ADD COLUMN checksum BLOB",
+    # No table changes, but a release that does not know packs must refuse the store instead of deleting them.
+    "SELECT 1",
 )
 # Smaller blobs live in the database, so that a group of them costs one fsync.
 _MAX_INLINE_BYTES = 48 << 10

@@ -136,6 +136,9 @@ def _inherit_settings(old: ModelSpec, overrides: dict[str, Any]) -> ModelSetting
         if "revision" in names:
             # It changes how the kept weights are read, so only the operator raises it.
             kept.setdefault("revision", 1)
+        if "encoder_kernels" in names and "encoder" not in given:
+            # The kept weights were trained on the other runtime's embeddings.
+            kept.setdefault("encoder_kernels", False)
         if ORDINAL_OPTION in names:
             # Another value would convert every routed expert.
             kept.setdefault(ORDINAL_OPTION, False)
