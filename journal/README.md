@@ -32,12 +32,16 @@ Each entry records one design decision: the problem, the options with their numb
 - [Cohorts merge deltas once, on peers](peer-merge.md)
 - [Comparing a release before its promotion, and attributing actions](release-gate.md)
 - [Comparisons on the same links](comparisons.md)
+- [Compiled kernels for BERT's layers](transformer-kernels.md)
+- [Compiled kernels for the neural encoder](neural-kernels.md)
 - [Contradictions between the pages, and narrowed promises](contradictions.md)
+- [A contribution's path through its holders](holder-path.md)
 - [Coordinator CPU and clinic CPU](control-plane.md)
 - [The coordinator's byte allowance](byte-allowance.md)
 - [The coordinator's core with masks, domains and pauses](coordinator-with-masks.md)
 - [The coordinator's cost per contribution, and its size](coordinator-per-contribution.md)
 - [The coordinator's work between a round's opening and its announcement](coordinator-critical-path.md)
+- [The coordinator's work between a round's opening and its last heads](round-peak.md)
 - [The critical path from a trained delta to an installed version](critical-path.md)
 - [A custom model with 64 experts of 20 MB](large-custom-models.md)
 - [Damaged files](damaged-files.md)
@@ -45,6 +49,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Dated exports and workbooks](dated-exports.md)
 - [Declared capacity](declared-capacity.md)
 - [Declared columns](declared-columns.md)
+- [The default model's round at 1,000 clinics](default-round.md)
 - [Deleting deferred remainders, and migrating the networks that have them](migration.md)
 - [Design review after the round redesign](design-review.md)
 - [Deterministic simulation](deterministic-simulation.md)
@@ -65,8 +70,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [Final refusals, an assumed first norm, and weights by clinic](final-refusals.md)
 - [The fourth final check](final-check-4.md)
 - [The frame path](frame-path.md)
+- [Front-end processes for the coordinator](front-ends.md)
 - [Full size and real faults on many machines](multi-machine.md)
 - [The gate](gate.md)
+- [A group is reported, checked and stored together](group-saves.md)
 - [Heads for everybody, through home relays](relays.md)
 - [Health reporting](health-reporting.md)
 - [The history checker](history-checker.md)
@@ -130,6 +137,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Serving from packages](serving-packages.md)
 - [Slow peers, mass pauses and small networks](hedging.md)
 - [Slow trainers, hung trainers and pauses](late-training.md)
+- [A snapshot replaces no copy before a comparison](forked-ledgers.md)
+- [The speed of reading notes](reading-speed.md)
 - [Spelling correction and the scope of a negation](spelling-and-negation.md)
 - [A SQL source is a CSV file that the clinic writes](sql-source.md)
 - [Storage peers](storage-peers.md)

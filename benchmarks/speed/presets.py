@@ -91,9 +91,9 @@ class Preset(msgspec.Struct, frozen=True, kw_only=True):
 PRESETS: Final = {
     "full-size": Preset(
         targets={
-            "round_time_p99_s": 2.5,
+            "round_time_p99_s": 2.2,
             "worst_round_time_p99_s": 4,
-            "all_current_p99_s": 4,
+            "all_current_p99_s": 3,
             "peak_anonymous_mb": 500,
             "highest_disk_write_mb": 30,
         }
