@@ -57,3 +57,15 @@ async def test_only_the_subscribed_peer_may_push(tmp_path):
         clinic.blobs[create_transfer(b"later", 1).digest] = b"later"
         await start_fetch(root, source, content=b"later").wait_for_data()
         assert not clinic.exchange._downloads
+
+
+async def test_route_moves_the_subscription_to_a_new_root(tmp_path):
+    async with open_network(tmp_path) as network:
+        previous, root, relay = (FeedNode(network, name, Sources()) for name in ("previous", "root", "relay"))
+        clinic = FeedNode(network, "clinic", Sources((relay.peer,), (previous.peer,)))
+        clinic.feed.follow_experts(b"key", [0])
+        await wait_until(lambda: TOPIC in previous.feed._subscribers)
+        relay.feed.set_routes({7: Sources((), (root.peer,))})
+        await wait_until(lambda: TOPIC in root.feed._subscribers)
+        root.feed.publish_step(TOPIC, PIN, create_transfer(CONTENT, Priority.MERGE))
+        await wait_until(lambda: clinic.exchange._cache)

@@ -5,8 +5,8 @@ it has not arrived by then, so nothing here is retried.
 """
 
 import contextlib
-from collections.abc import Callable, Iterable
-from typing import Annotated
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Annotated, Any
 
 import msgspec
 from blake3 import blake3
@@ -29,7 +29,8 @@ Topic = Annotated[bytes, msgspec.Meta(max_length=16)]
 
 class Subscribe(msgspec.Struct, frozen=True, array_like=True, tag=True):
     topic: Topic
-    # The receiver subscribes at the first of these, unless it is one of the holders.
+    lineage: int
+    # Without a route for `lineage`, the receiver subscribes at the first of these, unless it is a holder.
     upstream: Sources
 
 
@@ -59,6 +60,33 @@ class StepFeed:
         self._subscribers: dict[bytes, dict[Connection, None]] = {}
         # topic -> the peer from which its step is expected
         self._publishers: dict[bytes, str] = {}
+        # By lineage: a top relay's next hop, which is absent for a root, and the latest topic.
+        self._routes: dict[int, list[Source]] = {}
+        self._topics: dict[int, bytes] = {}
+
+    def set_routes(self, routes: Mapping[int, Sources]) -> None:
+        """Each route has the gateways as `relays` and the roots as `holders`. It overrides any upstream."""
+        for lineage, route in routes.items():
+            self._routes[lineage] = self._choose_next_hop(lineage, route)
+            if topic := self._topics.get(lineage):
+                self._subscribe_at(topic, lineage, [])
+
+    def clear_routes(self) -> None:
+        self._routes.clear()
+
+    def _choose_next_hop(self, lineage: int, route: Sources) -> list[Source]:
+        """Rendezvous hashing, so that a change of one peer moves few subscriptions."""
+
+        def choose_peer(peers: Sequence[Peer]) -> Peer:
+            return min(
+                peers, key=lambda peer: blake3(f"{self._name}/{lineage}/{peer.name}".encode()).digest()
+            )
+
+        if not route.holders or any(peer.name == self._name for peer in route.holders):
+            return []
+        if route.relays and all(peer.name != self._name for peer in route.relays):
+            return [Source(choose_peer(route.relays), Sources((), route.holders))]
+        return [Source(choose_peer(route.holders), Sources())]
 
     def follow_experts(self, step_key: bytes, experts: Iterable[int]) -> None:
         self._followed = step_key, list(experts)
@@ -69,7 +97,7 @@ class StepFeed:
         for lineage, sources in map(self._find_route, experts):
             topic = compute_topic(step_key, lineage)
             if is_new_route or topic not in self._publishers:
-                self._subscribe_at(topic, sources)
+                self._subscribe_at(topic, lineage, sources)
 
     def publish_step(self, topic: bytes, pin: Pin, transfer: Transfer) -> None:
         subscribers = self._subscribers.pop(topic, {})
@@ -86,8 +114,9 @@ class StepFeed:
             self._subscribers.setdefault(topic, {})[connection] = None
             _trim_topics(self._subscribers)
             is_holder = any(peer.name == self._name for peer in message.upstream.holders)
-            if not (is_holder or topic in self._publishers):
-                self._subscribe_at(topic, list_sources(message.upstream, self._name))
+            if topic not in self._publishers:
+                sources = [] if is_holder else list_sources(message.upstream, self._name)
+                self._subscribe_at(topic, message.lineage, sources)
         elif self._publishers.get(topic) == connection.identity.name and self._is_acceptable(message.blob):
             # An empty name accepts no second step, and a later subscriber repeats no subscription.
             self._publishers[topic] = ""
@@ -99,19 +128,21 @@ class StepFeed:
     def _is_acceptable(self, blob: OfferedBlob) -> bool:
         return blob.size <= min(_MAX_STEP_BYTES, self._exchange.max_blob_bytes) and not blob.access_key
 
-    def _subscribe_at(self, topic: bytes, sources: list[Source]) -> None:
+    def _subscribe_at(self, topic: bytes, lineage: int, sources: list[Source]) -> None:
         async def send_subscription(peer: Peer, upstream: Sources) -> None:
             with contextlib.suppress(ConnectionError):
                 connection = await self._exchange.endpoint.connect_peer(peer)
-                connection.send_notification(Subscribe(topic, upstream))
+                connection.send_notification(Subscribe(topic, lineage, upstream))
 
-        for peer, upstream, _ in sources[:1]:
+        self._topics[lineage] = topic
+        _trim_topics(self._topics)
+        for peer, upstream, _ in self._routes.get(lineage, sources)[:1]:
             if isinstance(peer, Peer) and self._publishers.get(topic) not in (peer.name, ""):
                 self._publishers[topic] = peer.name
                 _trim_topics(self._publishers)
                 self._tasks.start_task(send_subscription(peer, upstream or Sources()))
 
 
-def _trim_topics(table: dict[bytes, dict[Connection, None]] | dict[bytes, str]) -> None:
+def _trim_topics(table: dict[Any, Any]) -> None:
     if len(table) > _MAX_TOPIC_COUNT:
         del table[next(iter(table))]

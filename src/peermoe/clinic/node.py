@@ -13,7 +13,7 @@ from peermoe.blobs.disk_limit import check_disk_limit
 from peermoe.blobs.download_batch import FetchBatch
 from peermoe.blobs.exchange import BlobExchange
 from peermoe.blobs.mask_sums import MaskSums
-from peermoe.blobs.messages import BUSY_NOTIFICATION, Fetch, Reduce, Store, SumSeeds
+from peermoe.blobs.messages import BUSY_NOTIFICATION, Fetch, Reduce, Sources, Store, SumSeeds
 from peermoe.blobs.reducer import Reducer
 from peermoe.blobs.step_feed import StepFeed
 from peermoe.blobs.store import BlobStore
@@ -331,8 +331,14 @@ class ClinicNode:
             case control.Relays():
                 self._open_connections(filter(None, [*message.path[:1], message.backup]))
                 self.model.set_relays(message)
+                if message.path or not message.is_relay:
+                    self.step_feed.clear_routes()
                 self.step_feed.renew_subscriptions()
                 self._releases.relay_path = message.path
+            case control.StepRoutes():
+                self.step_feed.set_routes(
+                    {route.lineage: Sources(route.gateways, route.roots) for route in message.routes}
+                )
             case control.Approval():
                 self.approved.handle_approval(message)
             case control.Replicate():

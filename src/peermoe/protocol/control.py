@@ -550,6 +550,19 @@ class Relays(_Message, frozen=True):
     backup: Peer | None = None
 
 
+class StepRoute(msgspec.Struct, frozen=True, array_like=True):
+    lineage: int
+    # The live roots with the fastest uplinks.
+    roots: tuple[Peer, ...]
+    gateways: tuple[Peer, ...]
+
+
+class StepRoutes(_Message, frozen=True):
+    """Where a top relay subscribes to these lineages' next steps. Its other routes stay valid."""
+
+    routes: list[StepRoute]
+
+
 class Connect(_Message, frozen=True):
     """Later rounds will probably need connections to these peers."""
 
@@ -726,6 +739,7 @@ CoordinatorMessage = (
     | Heads
     | MergesPending
     | Relays
+    | StepRoutes
     | Connect
     | RoundOpen
     | CollectReports

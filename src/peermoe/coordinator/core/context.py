@@ -11,6 +11,7 @@ from peermoe.coordinator.core.keepers import KeyDirectory
 from peermoe.coordinator.core.outbox import Outbox
 from peermoe.coordinator.core.placement import Placement
 from peermoe.coordinator.core.selections import Selections
+from peermoe.coordinator.core.step_routes import StepRouter
 from peermoe.ledger.delta_history import History
 from peermoe.ledger.state import LedgerState
 
@@ -28,6 +29,7 @@ class Context:
         self.authors = AuthorAdmission(state, self.fleet)
         self.keys = KeyDirectory(self.fleet, state.domains)
         self.heads = HeadPublisher(self.outbox, self.fleet, self.holdings, self.codec)
+        self.step_router = StepRouter(self.outbox, self.fleet, self.placement, self.heads.tree)
         # `Assignment.step_key` of the open round, or else of the next one.
         self.step_key = b""
         # lineage -> a version number that its head is to reach, because a client has seen it elsewhere

@@ -199,6 +199,7 @@ class CoordinatorMachine:
             phase in ("saving", "merging") or bool(current and current.is_delivering()),
             current.filter_saved if current else set,
         )
+        self._context.step_router.update_routes(is_forced=self._closed_round is not None)
         has_further_work = has_due_saves or bool(current and current.has_due_seals)
         self._effects.append(
             events.Commit(self._context.outbox.take_output(), self._closed_round, has_further_work)
@@ -329,6 +330,7 @@ class CoordinatorMachine:
         self._announce_exclusions(state.excluded_clinics, [name])
         self._set_liveness(name, True, is_new_process=is_new_process)
         self._handle_messages(name, hello.held)
+        context.step_router.start_session(name)
         context.heads.start_session(name, hello.versions, hello.joined_sequence is None)
         self._scheduler.send_round_state(member)
 

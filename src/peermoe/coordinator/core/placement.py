@@ -328,6 +328,15 @@ class Placement:
         self._refresh_candidates(group)
         return group.holders
 
+    def iterate_roots(self) -> Iterator[tuple[int, list[str]]]:
+        """Yield each lineage with the probable roots of its next plan. This changes no group."""
+        fleet, root_count = self._fleet, ROOT_COUNT if self._state.retention_limit is None else 2
+        for lineage, groups in self._groups.items():
+            if groups and lineage != SHARED and lineage in self._state.lineages:
+                names = groups[0].holders
+                if names := names if fleet.can_accept(*names) else list(filter(fleet.can_accept, names)):
+                    yield lineage, names[:root_count]
+
     def iterate_candidates(self) -> Iterator[tuple[int, list[list[str]]]]:
         """Yield each lineage with the holders and substitutes of each of its groups."""
         self._drop_closed_groups()
