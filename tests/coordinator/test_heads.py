@@ -175,20 +175,15 @@ def test_slow_downlink_gets_unfollowed_heads_during_the_merges_unless_it_uploads
     assert list_recipients(0.3) == set()
 
 
-@pytest.mark.parametrize("has_new_roots", [False, True])
-def test_follower_of_an_unpushed_step_gets_only_that_head_at_once(has_new_roots):
+def test_follower_in_a_large_fleet_gets_only_its_own_head_during_the_merges():
     context = create_context(1000)
-    names = [name for name, member in context.fleet.members.items() if member.uplink_mbps == 1000]
-    context.heads._get_step_size = lambda _: 60_000
     context.heads.follow_experts(context.fleet.members["clinic-5"], {1})
-    commit_version(context, 1, tuple(names[:2]))
     take_messages(context, Heads, 2.0)
     commit_version(context, 0)
-    commit_version(context, 1, tuple(names[1:3] if has_new_roots else names[:2]))
-    context.heads.flush_heads(lambda _: set(), is_merging=True)
-    messages = context.outbox.take_output().messages.get("clinic-5", ())
-    experts = [head.expert for item in messages if type(item) is Heads for head in item.heads]
-    assert experts == [1] * has_new_roots
+    commit_version(context, 1)
+    context.heads.flush_heads(is_merging=True)
+    messages = context.outbox.take_output().messages["clinic-5"]
+    assert [head.expert for item in messages if type(item) is Heads for head in item.heads] == [1]
 
 
 def test_returning_clinic_gets_the_steps_of_twelve_merges_and_a_new_process_every_head():

@@ -33,8 +33,6 @@ _MERGING_PERIOD_COUNT = 3
 _MAX_UNFILTERED_COUNT = 32
 # From this many clinics on, none does while merges are running: their downloads would delay the awaited ones.
 _MIN_LARGE_FLEET_COUNT = 200
-# The followers of a step that no root has pushed get at most this many frames in a period.
-_FETCH_FRAMES_PER_BROADCAST = 10
 # While merges are running, a clinic gets the unsent heads once their steps would fill its downlink for this
 # long, in at most this many frames a period. A slow link then has few of them left after the last merge.
 _MIN_BACKLOG_S, _BACKLOG_FRAMES_PER_BROADCAST = 0.2, 4
@@ -78,13 +76,8 @@ class HeadPublisher:
         self._early_frame_at = math.inf
         # Those whose last `MergesPending` was True.
         self._pending_clinics: set[str] = set()
-        # Those of `_due_followers` that have to fetch a step, and the time of their next frame.
-        self._fetching_followers: set[str] = set()
-        self._fetch_frame_at = -math.inf
         # By gateway, the lineages that it is to get at the next flush.
         self._gateway_lineages: dict[str, list[int]] = defaultdict(list)
-        # By lineage. Its followers subscribe to the next step at that head's gateways or holders.
-        self._published: dict[int, Head] = {}
         # lineage -> its recent versions. A paused clinic needs older ones than the ledger's state has.
         self._histories: dict[int, deque[Version]] = {}
         # Lineages whose initial weights were announced before any peer held them.
@@ -176,9 +169,6 @@ class HeadPublisher:
             self._gateway_lineages[name].append(lineage)
         self._log_indices[lineage].append(len(self._log))
         self._log.append(head := _add_holders(head, self._fleet.list_peers(working_roots)))
-        if clinics is None and head.step_size > _MAX_POSTPONED_STEP_BYTES and not self._was_pushed(head):
-            self._fetching_followers |= self._followers[lineage]
-        self._published[lineage] = head
         self._log_experts.append(expert)
         self._log_lineages.append(lineage)
         megabits = head.step_size / BYTES_PER_MEGABIT / len(self._state.list_lineages(expert))
@@ -189,14 +179,6 @@ class HeadPublisher:
             self._early_frame_at = min(self._early_frame_at, now + period_s / _EARLY_FRAMES_PER_BROADCAST)
         self._update_history(lineage)
         self._holdings.changed_experts.add(expert)
-
-    def _was_pushed(self, head: Head) -> bool:
-        """Whether every subscription to the head's step has reached one of its roots."""
-        if (previous := self._published.get(head.lineage)) is None or not previous.holders:
-            return False
-        return set(head.holders).issuperset(previous.holders[: previous.fast_holder_count]) and all(
-            self._fleet.is_live(peer.name) for peer in previous.gateways
-        )
 
     def send_pending(self, clinic: str) -> None:
         """Call this before a message that presumes the current heads."""
@@ -247,11 +229,6 @@ class HeadPublisher:
         else:
             due = filter_merged(self._due_followers) if self._due_followers else set()
         is_selective = is_merging and len(self._fleet.members) >= _MIN_LARGE_FLEET_COUNT
-        if not is_selective:
-            self._fetching_followers.clear()
-        elif self._fetching_followers and now >= self._fetch_frame_at:
-            self._fetch_frame_at = now + self._get_broadcast_period_s() / _FETCH_FRAMES_PER_BROADCAST
-            due, self._fetching_followers = due | self._fetching_followers, set()
         delay_s = (_MERGING_PERIOD_COUNT - 1) * self._get_broadcast_period_s()
         is_broadcast = now >= self._broadcast_at + (delay_s if is_merging or self._was_merging else 0)
         if self._was_merging and not is_merging and self._log:
@@ -291,7 +268,6 @@ class HeadPublisher:
                 container.clear()
             for lineage in self._histories.keys() - self._state.lineages.keys():
                 del self._histories[lineage]
-                self._published.pop(lineage, None)
         self._described.clear()
 
     def _announce_pending_merges(
