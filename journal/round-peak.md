@@ -60,14 +60,13 @@ download then met the broadcast's. In one round, a fifth of the rural clinics go
 | Change | Expected effect; none is measured yet |
 |---|---|
 | The broadcast and the shared updates wait for the last followers, for at most 0.18 s. | An unpushed step takes about 0.2 s more than a pushed one, instead of 0.4. The other experts are listed 0.2 s later. |
-| The followers of a step whose roots or gateways have changed get its head at once. | They fetch it while they wait for the hot expert, for 0.3 to 0.4 s in the median. |
 | From 200 clinics on, followers and gateways get no other head during the merges. | Gateways had installed up to 50 experts while they were roots and relays. |
 | A clinic that awaits a merge keeps 0.15 s of background steps in flight, not 1 s. | That bounds the delay of its own step on a rural link. |
 
 One round of that run included only 99.11% of the rural tier. A clinic had woken just before the opening and was noticed just after it, so its nine contributions were omitted in addition to the budget's seven.
 A clinic that returns in the first 0.25 s now counts against the budgets with half of its contributions, which bounds that case at about 0.75% (calculated).
 
-Subscriptions at the current roots would remove the cause, but need the roots in every assignment.
+[step-routes.md](step-routes.md) removes the cause of most unpushed steps, and tests these changes in the simulation.
 
 ## What stands in the way
 
