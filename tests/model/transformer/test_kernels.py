@@ -1,5 +1,7 @@
 """The kernels against Hugging Face's layers and PyTorch's gradients."""
 
+import weakref
+
 import numpy as np
 import pytest
 
@@ -102,6 +104,17 @@ def test_parallel_rows_of_any_size_overflow_no_sum(encoders, scale):
         weights = LayerWeights(encoder.parameters | {name: value}, {}, False)
         features.append(encoder.compute_features(states, weights))
     assert measure_error(*(item.numpy() for item in features)) < 2e-3
+
+
+def test_description_retains_packed_arrays_that_another_thread_replaces(encoders):
+    """From Python 3.12, `cached_property` has no lock, so the later of two first uses replaces the value."""
+    parameters = encoders[0].parameters
+    description = bert._Description(range(2, 3), parameters, LayerWeights(parameters, {}, False), True)
+    cache = vars(parameters["layers.2.intermediate.dense.weight"])
+    references = [weakref.ref(cache.pop("packed")), weakref.ref(cache.pop("transposed")[0])]
+    assert all(reference() is not None for reference in references)
+    linear = description.layers[0].linears[kernels.LINEAR_NAMES.index("intermediate.dense")]
+    assert [reference().ctypes.data for reference in references] == [linear.matrix, linear.transposed]
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])

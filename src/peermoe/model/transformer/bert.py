@@ -64,7 +64,7 @@ class _Description:
         # A matrix's is that of its left factor, transposed.
         self.gradients: dict[str, Tensor] = {}
         self._parameters, self._factors = {**parameters, **weights.parameters}, weights.factors
-        self._pretrained, self._arrays = parameters, list[Tensor]()
+        self._pretrained, self._arrays = parameters, list[object]()
         self.layers = (kernels.Layer * len(indices))()
         self.layers[: len(first_layers)] = list(first_layers)
         for position in range(len(first_layers), len(indices)):
@@ -92,10 +92,13 @@ class _Description:
     def _describe_linear(self, name: str) -> kernels.Linear:
         matrix = self._parameters[matrix_name := f"{name}.weight"]
         (row_count, width), linear = matrix.shape, kernels.Linear()
-        linear.output_width, linear.input_width, linear.matrix = row_count, width, matrix.packed.ctypes.data
+        # From Python 3.12, a concurrent first use replaces a cached array, so `matrix` may not retain it.
+        self._arrays.append(packed := matrix.packed)
+        linear.output_width, linear.input_width, linear.matrix = row_count, width, packed.ctypes.data
         linear.bias, linear.bias_gradient = self._describe_vector(f"{name}.bias")
         if self.is_training:
             transposed, linear.max_gradient_norm = matrix.transposed
+            self._arrays.append(transposed)
             linear.transposed = transposed.ctypes.data
         if matrix_name in self._factors:
             left, right = self._factors[matrix_name]
