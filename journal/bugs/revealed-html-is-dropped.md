@@ -9,6 +9,6 @@
 **Fix.** So can the attributes of `font`, the elements that do not inherit a size or a colour, and a `display` beside `hidden`. In a document with an animation or a script, opacity, visibility, size and colour hide nothing.
 Neither does a transparent colour beside a shadow or a clipped background, nor any rule for the whole body.
 
-**Cost.** Text that such a document really hides is read. An element with `display:none` stays hidden, even if a script would show it.
+**Cost.** Text that such a document really hides is read, [except for its denials](hidden-denial-is-read.md). An element with `display:none` stays hidden, even if a script would show it.
 
 **Test.** `tests/text/test_markup.py`

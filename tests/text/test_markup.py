@@ -73,6 +73,31 @@ def test_conditional_or_overridden_hiding_keeps_text(text):
     assert normalise_text(text) == "seizure"
 
 
+@pytest.mark.parametrize(
+    ("head", "attributes"),
+    [
+        ("<script src='analytics.js'></script>", "style='visibility:hidden'"),
+        ("<style>.spinner{animation:spin 1s}</style>", "style='opacity:0'"),
+        ("<style>[hidden]{display:none!important} .a{display:inline-block}</style>", "class=a hidden"),
+        ("<style>nav span{display:block}</style>", "hidden"),
+    ],
+)
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        *((denial, "seizure") for denial in ("denies ", "<b>No </b>", "(-)", "<input type=checkbox>")),
+        ("no pulse, ", "no pulse, seizure"),
+    ],
+)
+def test_text_that_may_be_hidden_denies_no_finding(head, attributes, content, expected):
+    assert normalise_text(f"{head}<p><span {attributes}>{content}</span>seizure</p>") == expected
+
+
+def test_visible_denial_beside_a_script_is_kept():
+    document = "<script></script><p hidden style='display:block'>no fever</p>"
+    assert normalise_text(document) == "no fever"
+
+
 def test_form_controls_and_source_indentation():
     document = '<p>no\n    fever</p><label><input type="checkbox" checked>seizure</label>'
     assert normalise_text(document) == "no fever. [x] seizure"

@@ -7,7 +7,9 @@ from html.parser import HTMLParser
 from typing import Final
 
 from peermoe.text.line_breaks import BULLET
+from peermoe.text.negation import ANSWER_CUES, PREFIX_CUES
 from peermoe.text.style_sheet import StyleSheet
+from peermoe.text.vital_functions import SUBJECT_WORDS
 
 _BLOCK_TAGS: Final = frozenset(
     """address article aside blockquote body br caption center dd details div dl dt fieldset figcaption figure
@@ -52,6 +54,22 @@ _STRUCK_PATTERN: Final = re.compile(
 )
 # A database or an interface may have escaped a document once more.
 _MAX_PASS_COUNT: Final = 2
+# A negation cue or sign, and the rest of its clause.
+_DENIAL_PATTERN: Final = re.compile(
+    rf"(?:(?<![\w/])(?:{b'|'.join(sorted(PREFIX_CUES | ANSWER_CUES)).decode()})(?![\w/])"
+    r"|\(-\)|\[[- ]?\]|^\s*+-(?=\s*+$))[^.;\n]*+",
+    re.I,
+)
+
+
+def _remove_denials(text: str) -> str:
+    """A denied vital function, as in `no pulse`, is a finding and stays."""
+
+    def replace_denial(match: re.Match[str]) -> str:
+        words = re.findall(rb"[a-z]+", match[0].lower().encode(errors="replace"))
+        return "" if SUBJECT_WORDS.isdisjoint(words) else match[0]
+
+    return _DENIAL_PATTERN.sub(replace_denial, text)
 
 
 class _TextExtractor(HTMLParser):
@@ -100,12 +118,14 @@ class _TextExtractor(HTMLParser):
         hiding_properties = self._compute_hiding_properties(tag, attributes)
         self._separate_text(tag)
         self._bullet = BULLET if tag in ("item", "li") else self._bullet
-        if tag == "input" and not hiding_properties:
+        if tag == "input" and hiding_properties <= self._style_sheet.uncertain_properties:
             if (kind := attributes.get("type", "text")) in ("checkbox", "radio"):
                 self._bullet = ""
-                self.parts.append(" [x] " if "checked" in attributes else " [ ] ")
-            elif kind in ("number", "text"):
-                self.parts.append(f" {dict(attrs).get('value') or ''} ")
+                value = " [x] " if "checked" in attributes else " [ ] "
+            else:
+                value = f" {dict(attrs).get('value') or ''} " if kind in ("number", "text") else ""
+            if value := _remove_denials(value) if hiding_properties else value:
+                self.parts.append(value)
         if tag not in _VOID_TAGS:
             self._stack.append((tag, hiding_properties))
             self._open_counts[tag] += 1
@@ -118,7 +138,11 @@ class _TextExtractor(HTMLParser):
             self.parts.append("\n")
 
     def handle_data(self, data: str) -> None:
-        if self._hiding_properties or (data.isspace() and self.parts and self.parts[-1].endswith("\n")):
+        if hiding_properties := self._hiding_properties:
+            # Of text that may be hidden, a finding is safe to read, and a denial is not.
+            is_uncertain = hiding_properties <= self._style_sheet.uncertain_properties
+            data = _remove_denials(data) if is_uncertain else ""
+        if not data or (data.isspace() and self.parts and self.parts[-1].endswith("\n")):
             return
         is_flowing = any(self._open_counts[tag] for tag in ("p", "li", "td")) and not self._open_counts["pre"]
         self.parts.append(self._bullet + (_INDENTATION_PATTERN.sub(" ", data) if is_flowing else data))

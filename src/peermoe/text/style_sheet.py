@@ -1,4 +1,4 @@
-"""Decides whether CSS hides or strikes out an element's text. Text that may be visible counts as visible."""
+"""Decides whether CSS hides or strikes out an element's text. Some hiding properties are uncertain."""
 
 import re
 from collections import defaultdict
@@ -32,6 +32,8 @@ _RESET_PROPERTIES: Final = {
     **dict.fromkeys(("button", "input", "select", "table", "textarea"), ("color", "font-size")),
     "a": ("color",),
 }
+# The property of an element with the attribute `hidden`, if a rule that may not match it sets `display`.
+_OVERRIDDEN_ATTRIBUTE: Final = "hidden"
 _FONT_ATTRIBUTES: Final = {"color": "color", "size": "font-size"}
 _SHEET_PATTERN: Final = re.compile(r"<style([^<>]*+)>((?:<!--|[^<])*+)")
 _COMMENT_PATTERN: Final = re.compile(r"/\*[^*]*+\*/|<!--|-->")
@@ -59,7 +61,8 @@ class StyleSheet:
         # The properties by selector. A rule for a bare tag name yields to a hiding one, unlike other rules.
         self._hiding, self._defaults, self._overrides = (defaultdict[str, set[str]](set) for _ in range(3))
         document = document.lower()
-        self._uncertain_properties = {
+        # Text that only these hide may be visible.
+        self.uncertain_properties = {_OVERRIDDEN_ATTRIBUTE} | {
             name
             for pattern, names in _REVEALING_PATTERNS.items()
             if pattern.search(document)
@@ -99,12 +102,10 @@ class StyleSheet:
         properties["display"] = "hidden" in attributes
         for rules, is_hiding in ((self._defaults, False), (self._hiding, True), (self._overrides, False)):
             properties |= {name: is_hiding for selector in selectors for name in rules.get(selector, ())}
-        properties |= _parse_declarations(attributes.get("style", ""))
+        properties |= (declarations := _parse_declarations(attributes.get("style", "")))
+        properties[_OVERRIDDEN_ATTRIBUTE] = "hidden" in attributes and "display" not in declarations
         hiding = {name for name, is_hiding in properties.items() if is_hiding}
-        # No document is meant to stay empty.
-        hiding -= (
-            _HIDING_VALUES.keys() - {"text-decoration"}
-            if tag in ("body", "html")
-            else self._uncertain_properties
-        )
+        if tag in ("body", "html"):
+            # No document is meant to stay empty.
+            hiding &= {"text-decoration"}
         return (parent_properties - _INHERITED_PROPERTIES) | hiding
