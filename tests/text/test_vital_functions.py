@@ -28,6 +28,9 @@ def is_doubtful(statement):
             "c/o low back pain",
         ),
         *("talking, not eating", "not answering phone", "SpO2 normal"),
+        *("Takes blood pressure pills", "Blood pressure slightly elevated", "Heart rate unchanged"),
+        *("High blood pressure runs in family", "Chest rise symmetric", "Good air entry throughout"),
+        *("Awake and alert, pain gone", "Breathing comfortably, cough gone", "Front of car crumpled"),
     ],
 )
 def test_routine_remark_is_harmless(statement):
@@ -45,6 +48,9 @@ def test_routine_remark_is_harmless(statement):
         *("oxygen level very low", "O2 dropping", "SpO2 very low", "GCS falling", "code blue called"),
         *("was breathing, now not", "was talking but now is not", "awake earlier. Now not"),
         *("slumped over and silent", "not coming round"),
+        *("very high pulse reading", "very high BP reading", "sats reading 0", "minimal response level"),
+        *("pulse reading is not there", "blood pressure reading very low", "heart rate very fast"),
+        *("air entry reduced", "crumpled to the floor"),
     ],
 )
 def test_possible_emergency_is_doubtful(statement):
@@ -52,7 +58,9 @@ def test_possible_emergency_is_doubtful(statement):
 
 
 @mark_known_bug("An indirect wording of an emergency can get a mild label")
-@pytest.mark.parametrize("statement", ["dropped like a stone", "face down in the bath"])
+@pytest.mark.parametrize(
+    "statement", ["dropped like a stone", "face down in the bath", "blood pressure through the floor"]
+)
 def test_indirect_emergency_is_doubtful(statement):
     is_detected = is_doubtful(statement)
     with expect_known_bug():

@@ -54,13 +54,21 @@ _DEVIATION_PATTERN: Final = re.compile(
     rb"(?:bottom|crash|declin|desat|drop|fall|plummet|plung|sink|tank)(?:e?s|e|p?ed|p?ing)?|critical(?:ly)?"
     rb"|dangerous(?:ly)?|fell|low|poor|slow|un[a-z]{4,}able"
 )
+# These are deviations too, after a pair or `rate`.
+_ABNORMAL_ATTRIBUTES: Final = parse_tokens(
+    """abnormal asymmetric asymmetrical decreased decreasing diminished erratic extremely faint fast irregular
+    paradoxical racing rapid reduced severely shallow silent slowed slowing soaring unequal uneven weak worse
+    worsening"""
+)
+# A deviation may follow these: `oxygen level very low`.
+_QUANTITY_NOUNS: Final = parse_tokens("level levels reading readings")
 _STATE_PAIRS: Final = frozenset(
     b"air hunger,for air,passed out,passing out,knocked out,out cold,eyes rolled,eyes rolling".split(b",")
 ) | frozenset(b"in pea,code blue,crash call,death rattle,in extremis,fixed pupils".split(b","))
 # Here the subject's word is part of another noun.
 _COMPOUNDS: Final = frozenset(
     b"allergy alert,medic alert,medical alert,fall alert,alert band,alert bracelet,bp cuff".split(b",")
-)
+) | {noun + b" crumpled" for noun in parse_tokens("bonnet bumper car door fender hood truck van vehicle")}
 _HISTORY_WORDS: Final = parse_tokens("history hx pmh")
 # `responds to pain` is a level of consciousness, and `no response to tylenol` is none.
 _REACTION_PATTERN: Final = re.compile(rb"respon[ds]|react|a?rous")
@@ -94,9 +102,9 @@ _PROBLEMS: Final = parse_tokens(
 _PROCEDURE_WORDS: Final = parse_tokens(
     """applied attached auscultated baseline charted collected completed cuff cultures documented
     done drawn entered examined follows initial logged measured monitor monitored monitoring noted obtained
-    ordered ox oximeter oximetry pending probe reassessed rechecked recorded repeat repeated requested
-    reviewed routine sample samples sent triage updated verified"""
-) | parse_tokens("level levels rate reading readings")
+    ordered ox oximeter oximetry pending probe rate reassessed rechecked recorded repeat repeated
+    requested reviewed routine sample samples sent triage updated verified"""
+)
 _HARMLESS_WORDS: Final = BODY_PARTS | parse_tokens(
     """acute adequate all appropriate appropriately assessed bad bilateral bilaterally bit bitten bounding
     brisk burn chapped check checked clear comfortable comfortably commands controlled cough coughing count
@@ -135,6 +143,11 @@ _ELLIPSIS_CUES: Final = parse_tokens(
 _FILLER_WORDS: Final = (ADJUNCT_WORDS | _LINKING_WORDS | {b"he", b"she", b"no"}) | parse_tokens(
     "and anymore before but first initially just more moment pt suddenly then they"
 )
+# A denial after one of these refers to it: `alert, pain gone`.
+_HARMLESS_NOUNS: Final = BODY_PARTS | parse_tokens(
+    """burn cough coughing cut discomfort infection irritation laceration medication medications meds murmur
+    pain symptoms tickle ulcer"""
+)
 _MAX_DISTANCE: Final = 5
 _IS_SUBJECT: Final = WordCache[bytes, bool](
     lambda token: token in SUBJECT_WORDS or token in _MEASUREMENTS or bool(_DERIVED_PATTERN.fullmatch(token))
@@ -143,6 +156,10 @@ _IS_SUBJECT: Final = WordCache[bytes, bool](
 
 def _is_loss_word(token: bytes) -> bool:
     return bool(_LOSS_PATTERN.fullmatch(token)) and token not in _HARMLESS_WORDS
+
+
+def _is_deviation(token: bytes) -> bool:
+    return token in _ABNORMAL_ATTRIBUTES or bool(_DEVIATION_PATTERN.fullmatch(token))
 
 
 def _walk_clause(tokens: Sequence[bytes], index: int, step: int) -> Iterator[int]:
@@ -155,11 +172,11 @@ def _walk_clause(tokens: Sequence[bytes], index: int, step: int) -> Iterator[int
             return
 
 
-def _list_attributes(tokens: Sequence[bytes], index: int, step: int) -> list[int]:
+def _list_attributes(tokens: Sequence[bytes], index: int, step: int, is_quantity: bool) -> list[int]:
     """Return the indices up to the first word on one side that says something about the subject."""
     indices = list(_walk_clause(tokens, index, step))[:_MAX_DISTANCE]
     for count, position in enumerate(indices, 1):
-        if tokens[position] in _PROCEDURE_WORDS:
+        if tokens[position] in _PROCEDURE_WORDS or (is_quantity and tokens[position] in _QUANTITY_NOUNS):
             continue
         # `stuck in throat` describes the subject, and `bleeding for an hour` does not.
         if tokens[position] in _BOUNDARY_WORDS or (step > 0 and tokens[position] in (b"for", b"in")):
@@ -196,7 +213,9 @@ def _find_elliptic_loss(tokens: Sequence[bytes], index: int) -> list[int]:
                 if _FILLER_WORDS.issuperset(tokens[i] for i in _walk_clause(tokens, position, 1))
                 else []
             )
-        if is_word(token) and token not in _FILLER_WORDS and token not in _HARMLESS_WORDS:
+        if token in _HARMLESS_NOUNS or (
+            is_word(token) and token not in _FILLER_WORDS and token not in _HARMLESS_WORDS
+        ):
             break
     return []
 
@@ -207,7 +226,7 @@ def _find_deviation(tokens: Sequence[bytes], polarities: bytearray, index: int) 
     if (is_oxygen := tokens[index] in _OXYGEN_PREFIXES) and tokens[index + 1] != b"2":
         return []
     for step in (-1, 1):
-        side = _list_attributes(tokens, index + (is_oxygen and step > 0), step)
+        side = _list_attributes(tokens, index + (is_oxygen and step > 0), step, is_quantity=True)
         if side and polarities[side[-1]] != NEGATED and _DEVIATION_PATTERN.fullmatch(tokens[side[-1]]):
             return sorted([index, *side])
     return []
@@ -282,17 +301,22 @@ def _list_doubtful_words(tokens: Sequence[bytes], polarities: bytearray, index: 
     elif token in _STATES or token not in SUBJECT_WORDS:
         return [index]
     else:
-        sides = [_list_attributes(tokens, index - is_pair, -1), _list_attributes(tokens, index, 1)]
-        # Any verb may precede a pair: `needs blood pressure check`.
-        if is_pair and sides[0] and not _DEVIATION_PATTERN.fullmatch(tokens[sides[0][-1]]):
-            sides[0] = []
-        # `shortness of breath` is complete, whatever follows it.
-        sides = [side for side in sides if side and tokens[side[-1]] in _PROBLEMS][:1] or sides
-        parts += [
-            side for side in sides if side and _is_doubtful_attribute(tokens[side[-1]], polarities[side[-1]])
+        sides = [
+            _list_attributes(tokens, index - is_pair, -1, is_pair),
+            _list_attributes(tokens, index, 1, is_pair),
         ]
+        # Any word may adjoin a pair or `rate`: `takes blood pressure pills`, `heart rate unchanged`.
+        sides = [
+            side
+            for side in sides
+            if side
+            and (not (is_pair or b"rate" in map(tokens.__getitem__, side)) or _is_deviation(tokens[side[-1]]))
+        ]
+        # `shortness of breath` is complete, whatever follows it.
+        sides = [side for side in sides if tokens[side[-1]] in _PROBLEMS][:1] or sides
+        parts += [side for side in sides if _is_doubtful_attribute(tokens[side[-1]], polarities[side[-1]])]
         if _REACTION_PATTERN.match(token):
-            parts += [side for side in sides if side and tokens[side[-1]] in _STIMULI]
+            parts += [side for side in sides if tokens[side[-1]] in _STIMULI]
         is_harmless = (is_function or token in _SITES) and not (is_negated or parts)
     return [] if is_harmless else sorted({index - is_pair, index}.union(*parts))
 
