@@ -59,3 +59,15 @@ def test_every_expected_failure_is_a_listed_known_issue():
     readme, page = ((ROOT_DIRECTORY / name).read_text() for name in ("README.md", "docs/known-issues.md"))
     assert titles
     assert {title for title in titles if f"- {title}." not in readme or f"| {title} |" not in page} == set()
+
+
+def test_revision_upgrade_steps_include_training():
+    """A network of revision 1 abstains on many notes until it has trained the new terms."""
+    lines = [
+        line
+        for path in MANUAL_FILES
+        for line in path.read_text().splitlines()
+        if "--model-option revision=" in line
+    ]
+    assert lines
+    assert [line for line in lines if not re.search("romote a release.*train ten rounds", line)] == []

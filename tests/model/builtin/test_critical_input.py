@@ -1,5 +1,8 @@
 """Critical input gets no mild label, and a stored network keeps its trained phrases."""
 
+import re
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -8,6 +11,7 @@ from peermoe.matching import create_matcher
 from peermoe.model import registry
 from peermoe.model.builtin.known_words import KnownTerms
 from peermoe.simulation.network import SimulatedNetwork
+from peermoe.text.emergency_list import EMERGENCY_TERMS
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
 
 MILD_INDEX = 2
@@ -18,7 +22,7 @@ def clinics():
     return list(generate_clinics("iid", 60, seed=2))
 
 
-def train_network(clinics, revision):
+def train_network(clinics, revision, label_order=LABELS):
     spec = registry.create_spec("builtin", LABELS, options={"revision": revision})
     network = SimulatedNetwork(
         registry.load_model(spec), registry.create_aggregator(spec), create_matcher("usage", spec)
@@ -26,7 +30,7 @@ def train_network(clinics, revision):
     visits = [visit for c in clinics for visit in zip(c.train_texts, c.train_labels, strict=True)]
     for index in range(6):
         texts, labels = zip(*visits[index::6][:1500], strict=True)
-        network.add_clinic(str(index), list(texts), list(map(LABELS.index, labels)))
+        network.add_clinic(str(index), list(texts), list(map(label_order.index, labels)))
     for index in range(8):
         network.run_round(fits_personal_parts=index == 7)
     return network
@@ -102,6 +106,48 @@ def test_worse_vital_sign_beside_a_remark_is_never_milder(clinics, network):
     ]
     assert (np.diff(labels, axis=0) <= 0).all()
     assert (labels[0] != labels[-1]).any()
+
+
+@pytest.mark.parametrize("remark", ["Wearing ID band on left wrist", "Sore throat"])
+def test_worse_vital_sign_beside_a_remark_keeps_acuity_1(clinics, network, remark):
+    notes = [re.sub(r"(SpO2|sat) \d+%", "", text) for clinic in clinics[:20] for text in clinic.test_texts]
+    labels = [
+        network.answer_texts(
+            "0", [f"{note}. {remark}. SpO2 {value}%" for note in notes]
+        ).probabilities.argmax(axis=1)
+        for value in (98, 91, 84, 78)
+    ]
+    assert (np.diff(labels, axis=0) <= 0).all()
+
+
+@pytest.mark.parametrize("label_order", ["54321", "24153"])
+def test_reversed_or_unordered_labels_are_not_scored_without_remarks(clinics, label_order):
+    texts = [text for clinic in clinics[:20] for text in clinic.test_texts]
+    expected = [label_order.index(label) for clinic in clinics[:20] for label in clinic.test_labels]
+    old_accuracy, accuracy = (
+        np.mean(
+            train_network(clinics, revision, label_order).answer_texts("0", texts).label_indices == expected
+        )
+        for revision in (2, 3)
+    )
+    assert accuracy >= old_accuracy - 0.01
+
+
+@mark_known_bug("A reversed scale from 1 to 5 can be taken as acuities")
+def test_reversed_scale_without_emergency_words_is_not_scored_without_remarks(clinics):
+    pattern = re.compile("|".join(EMERGENCY_TERMS), re.I)
+    clinics = [
+        SimpleNamespace(
+            train_texts=[pattern.sub("", text) for text in c.train_texts], train_labels=c.train_labels
+        )
+        for c in clinics
+    ]
+    old_indices, indices = (
+        train_network(clinics, revision, "54321").answer_texts("0", clinics[0].train_texts).label_indices
+        for revision in (2, 3)
+    )
+    with expect_known_bug():
+        assert np.mean(indices == old_indices) >= 0.97
 
 
 def test_low_blood_pressure_in_words_gets_no_mild_label(network):

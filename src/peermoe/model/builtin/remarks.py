@@ -1,9 +1,10 @@
 """Keeps a remark from making an urgent note mild. See journal/bugs/remark-makes-note-mild.md.
 
 A word's weight holds only in the context that trained it, and a small weight is mostly noise. A note is
-therefore also scored without its foreign clauses and its noise, and gets that answer if only it is urgent.
+therefore also scored without its foreign clauses and its noise, and gets that answer if it is more urgent.
 """
 
+import functools
 from collections.abc import Callable
 from typing import Final
 
@@ -16,12 +17,18 @@ from peermoe.model.builtin.features import (
     FUNCTION_FLAG,
     QUALIFIER_FLAG,
     Clauses,
+    Hashes,
     HashRows,
     Indices,
     ParsedFeatures,
+    compute_buckets,
+    hash_words,
 )
+from peermoe.model.builtin.label_order import is_ordered
 from peermoe.model.builtin.monotonicity import Component, VitalSignPaths, mix_components
+from peermoe.model.builtin.spec import Options
 from peermoe.model.protocol import Tensors, Vector
+from peermoe.text.emergency_list import EMERGENCY_TERMS
 from peermoe.text.negation import NEGATED
 
 _FIRST_MILD_INDEX: Final = 2
@@ -33,6 +40,25 @@ _MAX_NOISE, _MAX_NOISE_SUM = 0.5, 1.0
 _MIN_COMPLAINT_EFFECT, _MIN_COMPLAINT_MARGIN = 0.7, 0.3
 # No noise explains a lower probability of the urgent labels.
 _MIN_URGENT_PROBABILITY: Final = 0.01
+# The emergency words' mild effects, summed and divided by their norm. Noise has a deviation of 1.
+_MIN_REVERSED_SCORE: Final = 1.5
+
+
+@functools.cache
+def _hash_emergency_words(options: Options) -> Hashes:
+    words, _ = hash_words([term.encode() for term in EMERGENCY_TERMS if " " not in term], options)
+    return np.asarray(words[0])
+
+
+def confirm_acuity_scale(
+    shared: Tensors, options: Options, confirm_terms: Callable[[Hashes], NDArray[np.bool_]]
+) -> bool:
+    """Whether the trained labels are ordered, and emergency words do not point to the last of them."""
+    if not is_ordered(shared):
+        return False
+    words, linear = _hash_emergency_words(options), shared["linear"]
+    effects = _compute_mild_effects(linear[:, compute_buckets(words[confirm_terms(words)], linear.shape[1])])
+    return bool(effects.sum() <= _MIN_REVERSED_SCORE * np.linalg.norm(effects))
 
 
 class ClauseClassifier:
@@ -157,10 +183,11 @@ def mix_without_remarks(
         return mixed
     labels, is_open = mixed.argmax(axis=1), mixed[:, :_FIRST_MILD_INDEX].sum(axis=1) > _MIN_URGENT_PROBABILITY
     is_open[clauses.rows[clauses.is_foreign]] = True
+    is_open &= labels >= _FIRST_MILD_INDEX
     if paths:
-        # A milder value may have passed that test.
+        # A milder value may have passed these tests, and so have acuity 1 where this one has 2.
         is_open[paths.rows] = True
-    is_open &= (labels >= _FIRST_MILD_INDEX) & (labels < acuity_count)
+    is_open &= (labels > 0) & (labels < acuity_count)
     if (
         not is_open.any()
         or (removed := _sum_removed_logits(features, clauses, is_open, compute_logits)) is None
@@ -172,4 +199,6 @@ def mix_without_remarks(
     other = mix_components(
         [component._replace(probabilities=weights / weights.sum(axis=1, keepdims=True))], paths, acuity_count
     )
-    return np.where((is_open & (other.argmax(axis=1) < _FIRST_MILD_INDEX))[:, None], other, mixed)
+    return np.where(
+        (is_open & (other.argmax(axis=1) < np.minimum(labels, _FIRST_MILD_INDEX)))[:, None], other, mixed
+    )

@@ -21,7 +21,7 @@ from peermoe.model.builtin.features import (
     hash_words,
 )
 from peermoe.model.builtin.known_words import KnownTerms, list_decisive_keys
-from peermoe.model.builtin.remarks import ClauseClassifier
+from peermoe.model.builtin.remarks import ClauseClassifier, confirm_acuity_scale
 from peermoe.model.builtin.spec import Options
 from peermoe.model.builtin.two_note_rule import find_repeated_terms, select_terms
 from peermoe.model.protocol import Tensors, Vector
@@ -85,12 +85,15 @@ class TrainedTerms:
         collision_frequency: float,
         is_acuity: bool,
     ) -> None:
-        self._classifier = ClauseClassifier(shared) if is_acuity and options.revision > 2 else None
         self._options, self._estimate_frequencies = options, estimate_frequencies
         self.filter = KnownTerms(shared)
         self._zero_frequency, self._collision_frequency = zero_frequency, collision_frequency
         # By the statement's `word_terms`. It is emptied when full.
         self._trained_statements: dict[bytes, bool] = {}
+        is_acuity = (
+            is_acuity and options.revision > 2 and confirm_acuity_scale(shared, options, self.confirm_terms)
+        )
+        self._classifier = ClauseClassifier(shared) if is_acuity else None
 
     def _collect_evidence(self, terms: Hashes) -> TermEvidence:
         frequencies, marks = self._estimate_frequencies(terms), self.filter.find_marks(terms)
