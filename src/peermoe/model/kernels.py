@@ -4,7 +4,7 @@ import ctypes
 import threading
 import zlib
 from collections.abc import Sequence
-from functools import cache, cached_property
+from functools import cache
 from pathlib import Path
 from typing import Any, Final
 
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from peermoe.errors import InputError
 from peermoe.model.factors import Factors
+from peermoe.model.lazy import LockedProperty
 from peermoe.model.protocol import Vector
 
 # A layer's parts by BERT's names, in the order of `Layer`.
@@ -149,11 +150,11 @@ class PackedMatrix:
             raise ValueError(f"the change has shape {change.shape}, expected {self.shape}")
         return PackedMatrix(self._pretrained, (*self._changes, change))
 
-    @cached_property
+    @LockedProperty
     def packed(self) -> NDArray[np.uint8]:
         return _pack_matrix(*self._combine_changes())
 
-    @cached_property
+    @LockedProperty
     def transposed(self) -> tuple[NDArray[np.uint8], int]:
         """Also return `Linear.max_gradient_norm`. A gradient's noise exceeds the error of 8-bit products."""
         matrix, left, right = self._combine_changes()

@@ -1,7 +1,7 @@
 """Initial weights and trainers of the neural model."""
 
 import math
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from peermoe.model.builtin.randomness import CODE_SCALE, create_uniform_array, create_uniform_codes
 from peermoe.model.builtin.spec import GENERAL_EXPERT, INITIAL_SCALE
 from peermoe.model.factors import FactoredMatrix
+from peermoe.model.lazy import LockedProperty
 from peermoe.model.neural.embedding_cache import EmbeddingCache, open_embedding_cache
 from peermoe.model.neural.embeddings import Embedder
 from peermoe.model.neural.encoder import Encoder, find_encoder_files
@@ -46,18 +47,18 @@ class NeuralModel:
         self._has_shared_codes = options.shared_initial_codes
         self._dimension = spec.expert_shapes["hidden"][1]
 
-    @cached_property
+    @LockedProperty
     def _cache(self) -> EmbeddingCache | None:
         value_bytes = np.dtype(np.float16).itemsize * self._dimension
         return open_embedding_cache(self._cache_directory, value_bytes) if self._cache_directory else None
 
-    @cached_property
+    @LockedProperty
     def _general_codes(self) -> NDArray[np.int8]:
         """The general expert's flat initial codes, and one more for each expert."""
         length = math.prod(self.spec.expert_shapes["hidden"]) + self.spec.expert_count
         return create_uniform_codes((length,), self.spec.seed, GENERAL_EXPERT, "hidden")
 
-    @cached_property
+    @LockedProperty
     def _shifted_codes(self) -> ShiftedCodes:
         shape, uses_kernels = self.spec.expert_shapes["hidden"], read_options(self.spec).uses_kernels()
         return ShiftedCodes(self._general_codes, shape, self.spec.expert_count, uses_kernels)

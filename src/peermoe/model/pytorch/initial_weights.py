@@ -1,7 +1,6 @@
 """Version 0 of a declared module, without keeping the module in memory."""
 
 import contextlib
-import functools
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,6 +11,7 @@ import safetensors.torch
 
 from peermoe.errors import InputError
 from peermoe.model.layout import ModelLayout
+from peermoe.model.lazy import LockedProperty
 from peermoe.model.protocol import FROZEN, SHARED, ModelSpec, Tensors
 from peermoe.model.pytorch.binding import PERSONAL, BoundModule, match_pattern
 from peermoe.model.pytorch.declaration import Declaration
@@ -45,13 +45,13 @@ class InitialWeights:
                 "remove them from the checkpoint"
             )
 
-    @functools.cached_property
+    @LockedProperty
     def _shared(self) -> Tensors:
         """Every start reads these, and most read nothing else."""
         with self._open_module() as bound:
             return bound.read_weights(SHARED)
 
-    @functools.cached_property
+    @LockedProperty
     def _mapped_groups(self) -> dict[int, Tensors]:
         """Experts are requested one by one, and building the module for each would take quadratic time."""
         with self._open_module() as bound, tempfile.TemporaryFile() as file:

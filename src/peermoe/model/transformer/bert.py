@@ -92,7 +92,6 @@ class _Description:
     def _describe_linear(self, name: str) -> kernels.Linear:
         matrix = self._parameters[matrix_name := f"{name}.weight"]
         (row_count, width), linear = matrix.shape, kernels.Linear()
-        # From Python 3.12, a concurrent first use replaces a cached array, so `matrix` may not retain it.
         self._arrays.append(packed := matrix.packed)
         linear.output_width, linear.input_width, linear.matrix = row_count, width, packed.ctypes.data
         linear.bias, linear.bias_gradient = self._describe_vector(f"{name}.bias")

@@ -1,7 +1,7 @@
 """The transformer's spec, its initial weights and its trainers."""
 
 from collections.abc import Mapping, Sequence
-from functools import cache, cached_property
+from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final
 
@@ -11,6 +11,7 @@ import numpy as np
 from peermoe.errors import InputError
 from peermoe.model.builtin import spec as builtin
 from peermoe.model.factors import FactoredMatrix
+from peermoe.model.lazy import LockedProperty
 from peermoe.model.privacy import PrivacySettings, create_budget
 from peermoe.model.protocol import SHARED, ModelSpec, Rank, Tensors, Trainer, Vector
 from peermoe.model.transformer import initial_head, private_gradient, share
@@ -111,7 +112,7 @@ class TransformerModel:
         if has_encoder:
             self._files = find_encoder_files(source, options.encoder_revision, options.encoder_digest)
 
-    @cached_property
+    @LockedProperty
     def _composer(self) -> "WeightComposer":
         from peermoe.model.transformer.encoder import Encoder
         from peermoe.model.transformer.weights import WeightComposer

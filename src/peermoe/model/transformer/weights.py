@@ -4,7 +4,6 @@ import itertools
 import threading
 from collections import ChainMap
 from collections.abc import Mapping, Sequence
-from functools import cached_property
 from typing import Any, Final
 
 import numpy as np
@@ -16,6 +15,7 @@ from peermoe.model.builtin.features import Indices
 from peermoe.model.builtin.spec import GENERAL_EXPERT
 from peermoe.model.factors import FactoredMatrix, Factors
 from peermoe.model.kernels import PackedMatrix
+from peermoe.model.lazy import LockedProperty
 from peermoe.model.protocol import Vector
 from peermoe.model.transformer.encoder import Encoder
 from peermoe.model.transformer.layer_weights import FactorPairs, LayerWeights, Windows
@@ -71,7 +71,7 @@ class _Version:
         """Pack the matrices for the kernels' backward pass."""
         return [item.transposed for item in self.float32.values() if isinstance(item, PackedMatrix)]
 
-    @cached_property
+    @LockedProperty
     def bfloat16(self) -> dict[str, Tensor]:
         return self.float32 | {name: self.float32[name].bfloat16() for name in self._matrix_names}
 
