@@ -15,7 +15,7 @@ from peermoe.errors import InputError
 from peermoe.ledger.records import load_genesis
 from peermoe.runtime import process
 from peermoe.storage.database import open_database
-from tests.blobs.test_store import create_entry, open_store
+from tests.blobs.test_store import create_entry, for_each_file_size, open_store
 from tests.enrolment.test_wrong_clock import issue_as_release_0_1
 from tests.support.cluster import COORDINATOR
 from tests.support.damage import fail_writes
@@ -51,11 +51,16 @@ def test_database_opens_on_a_full_disk_and_is_writable_once_space_is_freed(tmp_p
         assert database.execute("SELECT * FROM example").fetchall() == [(1,), (3,)]
 
 
-async def test_store_opens_on_a_full_disk_with_a_pin_whose_file_is_deleted(tmp_path):
-    deleted, kept, added = (create_entry(200_000, index) for index in range(3))
+@for_each_file_size
+async def test_store_opens_on_a_full_disk_with_a_pin_whose_file_is_deleted(tmp_path, size):
+    deleted, kept, added = (create_entry(size, index) for index in range(3))
     async with open_store(tmp_path) as store:
-        await store.put_blobs([deleted, kept])
-    (tmp_path / "blobs" / deleted.pin.digest).unlink()
+        await store.put_blobs([deleted])
+    (deleted_file,) = (tmp_path / "blobs").iterdir()
+    # A reopened store starts a new pack.
+    async with open_store(tmp_path) as store:
+        await store.put_blobs([kept])
+    deleted_file.unlink()
     with ExitStack() as full_disk:
         full_disk.enter_context(fail_writes(os.getpid()))
         async with open_store(tmp_path) as store:

@@ -1,7 +1,9 @@
 import contextlib
 import errno
+import io
 import os
 import shutil
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -156,3 +158,68 @@ async def test_a_read_follows_a_blob_that_a_compaction_moves_meanwhile(tmp_path)
         (patch := mock.patch("peermoe.blobs.pack_files.open", compact_and_open, create=True)).start()
         assert await read_blobs(store, ENTRIES[1:2]) == [True]
         assert [path.name for path in list_files(tmp_path)] == ["2.pack"]
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC, errno.EROFS])
+async def test_a_failed_fsync_at_the_start_keeps_the_blobs(tmp_path, code):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:3])
+    with mock.patch.object(os, "fdatasync", side_effect=OSError(code, os.strerror(code))):
+        async with open_store(tmp_path) as store:
+            assert all(await read_blobs(store, ENTRIES[:3]))
+    async with open_store(tmp_path) as store:
+        assert all(await read_blobs(store, ENTRIES[:3]))
+
+
+@pytest.mark.parametrize(
+    ("failing_names", "expected_name"),
+    [(["10.pack"], "9.pack"), (["9.pack"], "10.pack"), (["9.pack", "10.pack"], "9.pack")],
+)
+async def test_of_two_copies_the_start_keeps_the_fsynced_one_or_else_the_older(
+    tmp_path, failing_names, expected_name
+):
+    def fail_sync(descriptor):
+        if Path(os.readlink(f"/proc/self/fd/{descriptor}")).name in failing_names:
+            raise OSError(errno.EIO, "Input/output error")
+
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:1])
+    (path,) = list_files(tmp_path)
+    # A kill during a compaction leaves both.
+    shutil.copy(path.rename(path.with_name("9.pack")), path.with_name("10.pack"))
+    with mock.patch.object(os, "fdatasync", fail_sync):
+        async with open_store(tmp_path) as store:
+            assert await read_blobs(store, ENTRIES[:1]) == [True]
+    assert [path.name for path in list_files(tmp_path)] == [expected_name]
+
+
+@pytest.mark.parametrize("record_offset", [0, 8192])
+async def test_an_unreadable_sector_at_the_start_loses_only_its_own_record(tmp_path, record_offset):
+    async with open_store(tmp_path) as store:
+        await store.put_blobs(ENTRIES[:3])
+    (path,) = list_files(tmp_path)
+    bad_offset = path.stat().st_size // 3 + record_offset
+
+    class DamagedFile(io.FileIO):
+        def read(self, size=-1):
+            start, content = self.tell(), super().read(size)
+            if start <= bad_offset < self.tell():
+                raise OSError(errno.EIO, "Input/output error")
+            return content
+
+    with mock.patch.object(Path, "open", lambda path, *_, **__: DamagedFile(path)):
+        async with open_store(tmp_path) as store:
+            assert await read_blobs(store, ENTRIES[:3]) == [True, False, True]
+
+
+async def test_a_pack_that_is_restored_from_an_older_backup_is_reported_without_a_read(tmp_path):
+    async with open_store(tmp_path) as store:
+        store.on_lost = (lost := []).extend
+        await store.put_blobs(ENTRIES[:1])
+        (path,) = list_files(tmp_path)
+        backup = path.read_bytes()
+        await store.put_blobs(ENTRIES[1:3])
+        path.write_bytes(backup)
+        assert not await store.check_files()
+        assert set(lost) == {entry.pin for entry in ENTRIES[1:3]}
+        assert list(store.pins) == [ENTRIES[0].pin]

@@ -19,6 +19,7 @@ from peermoe.storage.database import open_database
 
 # A blob that is stored in the database, one in a pack, and one as a file.
 for_each_size = pytest.mark.parametrize("size", [1000, 100_000, 200_000])
+for_each_file_size = pytest.mark.parametrize("size", [100_000, 200_000])
 
 
 def create_entry(size, seed=0, clinic="a"):
@@ -160,8 +161,9 @@ async def test_higher_limit_admits_at_least_as_many_contributions(tmp_path):
     assert counts == [0, 0, 1, 2, 4]
 
 
-async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
-    entry, lost = create_entry(200_000), []
+@for_each_file_size
+async def test_descriptor_exhaustion_drops_no_blob(tmp_path, size):
+    entry, lost = create_entry(size), []
     async with open_store(tmp_path) as store:
         store.on_lost = lost.extend
         await store.put_blobs([entry])
@@ -176,9 +178,10 @@ async def test_descriptor_exhaustion_drops_no_blob(tmp_path):
         assert await store.read_blob(entry.pin.digest) == entry.data
 
 
-async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
+@for_each_file_size
+async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path, size):
     async with open_store(tmp_path) as store:
-        await store.put_blobs([entry := create_entry(200_000)])
+        await store.put_blobs([entry := create_entry(size)])
     error = OSError(errno.EACCES, "Permission denied")
     with mock.patch.object(Path, "open", side_effect=error), pytest.raises(InputError, match="denied"):
         async with open_store(tmp_path):
@@ -187,13 +190,15 @@ async def test_unreadable_blob_stops_the_start_and_is_kept(tmp_path):
         assert await store.read_blob(entry.pin.digest) == entry.data
 
 
-async def test_read_only_file_system_refuses_a_write_and_keeps_serving(tmp_path):
-    stored, refused = create_entry(200_000), create_entry(200_000, 1)
+@for_each_file_size
+async def test_read_only_file_system_refuses_a_write_and_keeps_serving(tmp_path, size):
+    stored, refused = create_entry(size), create_entry(size, 1)
     error = OSError(errno.EROFS, "Read-only file system")
     async with open_store(tmp_path) as store, asyncio.timeout(60):
         await store.put_blobs([stored])
         with (
             mock.patch.multiple(Path, open=mock.Mock(side_effect=error), unlink=mock.Mock(side_effect=error)),
+            mock.patch("os.open", side_effect=error),
             pytest.raises(RefusalError, match="Read-only"),
         ):
             await store.put_blobs([refused])
@@ -241,8 +246,9 @@ def test_pin_with_an_oversized_clinic_name_is_not_decoded():
         msgspec.msgpack.decode(encoded, type=Pin)
 
 
-async def test_released_file_outlives_its_committed_pin(tmp_path):
-    entry, unlink, pin_counts = create_entry(200_000), Path.unlink, []
+@for_each_file_size
+async def test_released_file_outlives_its_committed_pin(tmp_path, size):
+    entry, unlink, pin_counts = create_entry(size), Path.unlink, []
 
     def count_pins_and_unlink(path):
         with contextlib.closing(sqlite3.connect(tmp_path / "blobs.sqlite")) as database:
@@ -254,7 +260,7 @@ async def test_released_file_outlives_its_committed_pin(tmp_path):
         with mock.patch.object(Path, "unlink", count_pins_and_unlink):
             # No put follows, so the release commits by itself.
             store.release_pins([entry.pin])
-            while (tmp_path / "blobs" / entry.pin.digest).exists():
+            while any((tmp_path / "blobs").iterdir()):
                 await asyncio.sleep(0.05)
     assert pin_counts == [0]
 
@@ -322,9 +328,10 @@ async def test_no_flipped_bit_in_the_database_changes_a_pin_or_stops_the_start(t
         shutil.rmtree(directory)
 
 
-async def test_database_that_is_damaged_while_running_is_rebuilt_with_its_pins(tmp_path):
+@for_each_file_size
+async def test_database_that_is_damaged_while_running_is_rebuilt_with_its_pins(tmp_path, size):
     # Together they exceed SQLite's page cache.
-    entries = [create_entry(200_000), *(create_entry(40_000, seed) for seed in range(20))]
+    entries = [create_entry(size), *(create_entry(40_000, seed) for seed in range(20))]
     async with open_store(tmp_path) as store:
         await store.put_blobs(entries)
         for name in ("blobs.sqlite", "blobs.sqlite-wal"):
@@ -335,6 +342,7 @@ async def test_database_that_is_damaged_while_running_is_rebuilt_with_its_pins(t
         await store.put_blobs([added])
     async with open_store(tmp_path) as store:
         assert store.pins.keys() == {entries[0].pin, added.pin}
+        assert await store.read_blob(entries[0].pin.digest) == entries[0].data
 
 
 @pytest.mark.parametrize(("limit_bytes", "expected_file_count"), [(None, 2), (1000, 5)])
@@ -364,8 +372,9 @@ async def test_failed_allocation_drops_no_blob(tmp_path, size):
         assert await store.read_blob(entry.pin.digest) == entry.data
 
 
-async def test_new_pin_of_a_listed_blob_replaces_its_damaged_file(tmp_path):
-    first, second = (create_entry(200_000, clinic=clinic) for clinic in "ab")
+@for_each_file_size
+async def test_new_pin_of_a_listed_blob_replaces_its_damaged_file(tmp_path, size):
+    first, second = (create_entry(size, clinic=clinic) for clinic in "ab")
     async with open_store(tmp_path) as store:
         await store.put_blobs([first])
         corrupt_blob(tmp_path, first)

@@ -59,7 +59,7 @@ class BlobFiles:
         """Return the blobs that have all their files."""
         names = set(os.listdir(self._directory))
         digests = {name for name in names if names.issuperset(self._parts.get(name, ()))}
-        return digests.union(*(packed for name, packed in self.packs.digests.items() if name in names))
+        return digests | self.packs.list_digests(names)
 
     def write_blobs(self, blobs: Mapping[str, tuple[Buffer, Sequence[slice]]]) -> None:
         """Each blob comes with the ascending ranges that others may share. Returns once all are fsynced."""

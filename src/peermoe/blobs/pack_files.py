@@ -5,6 +5,7 @@ NUMBER.pack is a sequence of records: a header with the blob's digest and size, 
 
 import contextlib
 import errno
+import logging
 import os
 import re
 import struct
@@ -16,6 +17,8 @@ from blake3 import blake3
 
 from peermoe.blobs.codec import Buffer
 from peermoe.storage.files import sync_directory
+
+logger = logging.getLogger(__name__)
 
 # Any other error of a read, such as EMFILE or EACCES, says nothing about the stored bytes.
 DAMAGE_ERRNOS: Final = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
@@ -51,15 +54,26 @@ class PackFiles:
 
     def load_packs(self) -> None:
         """Find the intact blobs that an earlier process wrote."""
-        for name in sorted(filter(_NAME.fullmatch, os.listdir(self._directory))):
-            self._last_number = max(self._last_number, int(name.removesuffix(".pack")))
-            try:
-                for digest, offset, size in _scan_records(self._directory / name):
-                    if digest not in self.locations:
-                        self._add_location(digest, _Location(name, offset, size))
-            except OSError as error:
-                if error.errno not in DAMAGE_ERRNOS:
-                    raise
+        # A killed process leaves records that are readable but not durable. Those with a committed pin are
+        # a compaction's copies, so of two records the fsynced one is used, or else the older.
+        packs = sorted(
+            (not _sync_pack(self._directory / name), int(name.removesuffix(".pack")), name)
+            for name in filter(_NAME.fullmatch, os.listdir(self._directory))
+        )
+        for _, number, name in packs:
+            self._last_number = max(self._last_number, number)
+            for digest, offset, size in _scan_records(_read_pack(self._directory / name)):
+                if digest not in self.locations:
+                    self._add_location(digest, _Location(name, offset, size))
+
+    def list_digests(self, names: Collection[str]) -> set[str]:
+        """Return the blobs whose pack is in `names` and is long enough for their record."""
+        sizes = {name: (self._directory / name).stat().st_size for name in self.digests if name in names}
+        return {
+            digest
+            for digest, (name, offset, size) in self.locations.items()
+            if offset + size <= sizes.get(name, 0)
+        }
 
     def read_blob(self, digest: str) -> bytes | None:
         """Return None if no pack has the blob. The caller verifies the result."""
@@ -160,12 +174,44 @@ class PackFiles:
             (self._directory / name).unlink()
 
 
-def _scan_records(path: Path) -> Iterator[tuple[str, int, int]]:
+def _sync_pack(path: Path) -> bool:
+    """Return whether the fsync succeeded. A failure says nothing about the records that were confirmed."""
+    try:
+        with path.open("rb") as file:
+            os.fdatasync(file.fileno())
+    except OSError as error:
+        logger.warning("cannot fsync %s: %s", path, error)
+        return False
+    return True
+
+
+@contextlib.contextmanager
+def _suppress_damage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRNOS:
+            raise
+
+
+def _read_pack(path: Path) -> bytes:
+    """Return the file's content, with zeros for each unreadable block."""
+    blocks: list[bytes] = []
+    with _suppress_damage(), path.open("rb", buffering=0) as file:
+        with _suppress_damage():
+            return file.read()
+        for offset in range(0, os.fstat(file.fileno()).st_size, _ALIGNMENT):
+            block = b""
+            with _suppress_damage():
+                file.seek(offset)
+                block = file.read(_ALIGNMENT)
+            blocks.append(block.ljust(_ALIGNMENT, b"\0"))
+    return b"".join(blocks)
+
+
+def _scan_records(pack: bytes) -> Iterator[tuple[str, int, int]]:
     """Yield the digest, offset and size of each intact blob."""
-    with path.open("rb") as file:
-        content, offset = memoryview(file.read()), 0
-        # A killed process leaves records that are readable but not durable.
-        os.fdatasync(file.fileno())
+    content, offset = memoryview(pack), 0
     while (start := offset + _HEADER.size) <= len(content):
         magic, digest, size = _HEADER.unpack_from(content, offset)
         is_intact = magic == _MAGIC and blake3(content[start : start + size]).digest() == digest
