@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import ssl
+import time
 from types import SimpleNamespace
 
 import msgspec
@@ -17,7 +18,8 @@ from peermoe.transport import tls
 from peermoe.transport.channel import PIPE_BYTES
 from peermoe.transport.connection import BulkData
 from peermoe.transport.endpoint import Endpoint
-from peermoe.transport.front_end import FrontEndPool, RemoteStream
+from peermoe.transport.front_end import FrontEndPool, HangDetector, RemoteStream
+from peermoe.transport.front_end_process import FrontEndServer
 from peermoe.transport.meter import ByteMeter
 from peermoe.transport.stream import TlsStream
 from tests.transport.nodes import find_free_address, open_network
@@ -175,6 +177,38 @@ async def test_killed_front_end_closes_only_its_connections(tmp_path):
             assert await connection.start_call(Download(b"x", 3), is_watched=False) == b"xxx"
 
 
+async def test_paused_front_end_is_killed_and_an_idle_one_is_not(tmp_path):
+    async with open_coordinator(tmp_path) as coordinator:
+        lost, kept = [await coordinator.connect_node(name) for name in ("lost", "kept")]
+        paused, idle = coordinator.pool.front_ends
+        paused.process.send_signal(signal.SIGSTOP)
+        await wait_until(lambda: paused.process.returncode == -signal.SIGKILL)
+        await asyncio.gather(lost[0].closed, lost[1].closed)
+        assert coordinator.pool.front_ends == [idle]
+        for connection in (kept[0], (await coordinator.connect_node("new"))[0]):
+            assert await connection.start_call(Download(b"x", 3), is_watched=False) == b"xxx"
+
+
+@pytest.mark.parametrize(
+    ("cpu_step_s", "is_runnable", "message_interval", "expected_check_number"),
+    [
+        pytest.param(0, False, 1000, 4, id="paused"),
+        pytest.param(1, True, 1000, 6, id="infinite loop"),
+        pytest.param(0, True, 1000, None, id="waits for a core"),
+        pytest.param(0.001, False, 1000, None, id="waits for pages"),
+        pytest.param(1, True, 1, None, id="busy"),
+        pytest.param(0, False, 4, None, id="paused repeatedly for three checks"),
+    ],
+)
+def test_only_a_hang_is_detected(cpu_step_s, is_runnable, message_interval, expected_check_number):
+    def run_check(number):
+        detector.has_message = number % message_interval == 0
+        return detector.detect_hang(number * cpu_step_s, is_runnable)
+
+    detector = HangDetector()
+    assert next(filter(run_check, range(1, 100)), None) == expected_check_number
+
+
 async def test_front_ends_outlive_a_signal_but_not_their_pipe(tmp_path):
     async with open_coordinator(tmp_path) as coordinator:
         dialled, accepted, received = await coordinator.connect_node("clinic")
@@ -188,6 +222,24 @@ async def test_front_ends_outlive_a_signal_but_not_their_pipe(tmp_path):
         assert (front_end.process.returncode, received) == (0, ["last"])
         coordinator.endpoint.close()
         await dialled.closed
+
+
+async def test_front_end_does_not_wait_for_a_batch_on_its_closed_pipe(tmp_path, monkeypatch):
+    async with open_network(tmp_path) as network:
+        credentials = network.issue_credentials("coordinator", "coordinator")
+    tls_files = [credentials.ca_file, credentials.certificate_file, credentials.key_file]
+    read_descriptor, write_descriptor = os.pipe()
+    output_descriptors = os.pipe()
+    with monkeypatch.context() as patch:
+        patch.setattr("sys.stdin", SimpleNamespace(fileno=lambda: read_descriptor))
+        patch.setattr("sys.stdout", SimpleNamespace(fileno=lambda: output_descriptors[1]))
+        server = FrontEndServer(None, tls_files)
+        os.close(write_descriptor)
+        await server.tasks.stopped
+        server._read_at = read_at = time.monotonic() + 60
+        server._wait_for_batch()
+    os.close(output_descriptors[0])
+    assert server._read_at == read_at
 
 
 async def test_client_without_a_certificate_gets_no_connection_from_a_front_end(tmp_path):

@@ -29,6 +29,7 @@ class Operation:
     HANDSHAKE = 1
     DRAIN = 2
     CLOSE = 3
+    PROBE = 7
     # From the coordinator.
     START_READING = 4
     RELOAD_CREDENTIALS = 5

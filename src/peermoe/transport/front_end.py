@@ -15,12 +15,13 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Final
 
 import msgspec
 
 from peermoe.config import Credentials
-from peermoe.durations import OPERATION_TIMEOUT_S, STALL_S
+from peermoe.durations import OPERATION_TIMEOUT_S, POLL_S, STALL_S
 from peermoe.transport import tls
 from peermoe.transport.channel import MAX_BODY_BYTES, Channel, Operation
 from peermoe.transport.stream import TlsStream
@@ -33,6 +34,28 @@ _MIN_CLINIC_COUNT: Final = 128
 _CLINICS_PER_PROCESS, _MAX_PROCESS_COUNT = 600, 4
 # A stream counts as blocked while its front end may hold this many bytes, which would delay a control frame.
 _WINDOW_BYTES: Final = 64 << 10
+# A silent process is killed once it has not run for this many checks, or has used this much CPU time. Neither
+# grows while the coordinator is paused or the process waits for a core, as the elapsed time would.
+_MAX_IDLE_CHECK_COUNT, _MAX_SILENT_CPU_S = 4, 2.5 * STALL_S
+
+
+class HangDetector:
+    def __init__(self) -> None:
+        self.has_message = False
+        self._idle_check_count = 0
+        self._checked_cpu_s = self._responsive_cpu_s = 0.0
+
+    def detect_hang(self, cpu_s: float, is_runnable: bool) -> bool:
+        """Call it once after each probe, with the process's total CPU time."""
+        if self.has_message:
+            self._responsive_cpu_s = cpu_s
+        is_idle = not (self.has_message or is_runnable or cpu_s > self._checked_cpu_s)
+        self._idle_check_count = self._idle_check_count + 1 if is_idle else 0
+        self.has_message, self._checked_cpu_s = False, cpu_s
+        return (
+            self._idle_check_count >= _MAX_IDLE_CHECK_COUNT
+            or cpu_s - self._responsive_cpu_s > _MAX_SILENT_CPU_S
+        )
 
 
 class RemoteStream:
@@ -141,6 +164,8 @@ class FrontEnd:
             )
             on_failure.pop_all()
         self.channel = Channel(source, output, self._handle_message, lambda: on_end(self))
+        self._hang_detector = HangDetector()
+        self._probe_process()
 
     def read_cpu_time(self) -> float:
         if self.process.returncode is None:
@@ -158,6 +183,7 @@ class FrontEnd:
 
     def stop_process(self) -> None:
         """The process first writes the frames that it has been sent. Its streams are lost."""
+        self._check_timer.cancel()
         self.read_cpu_time()
         self.channel.close()
         self._sockets.close()
@@ -170,7 +196,27 @@ class FrontEnd:
             stream.handle_loss("the front-end process has ended")
             stream.local.close()
 
+    def _probe_process(self) -> None:
+        self.channel.send_message(Operation.PROBE, 0)
+        self._check_timer = asyncio.get_running_loop().call_later(POLL_S, self._check_process)
+
+    def _check_process(self) -> None:
+        if self._hang_detector.detect_hang(self.read_cpu_time(), self._is_runnable()):
+            logger.warning("killing front-end process %d, which answers no probe", self.process.pid)
+            # The end of its pipe then closes its streams.
+            self.process.kill()
+        else:
+            self._probe_process()
+
+    def _is_runnable(self) -> bool:
+        try:
+            return Path(f"/proc/{self.process.pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"R")
+        except OSError:
+            # The coordinator may have no free descriptor, which says nothing about the process.
+            return True
+
     def _handle_message(self, operation: int, stream_id: int, body: memoryview) -> None:
+        self._hang_detector.has_message = True
         if operation == Operation.DATA:
             if not (stream := self.streams[stream_id]).is_closed:
                 if meter := stream.local.meter:
@@ -178,7 +224,7 @@ class FrontEnd:
                 stream.on_data(body)
         elif operation == Operation.CLOSE:
             self.streams.pop(stream_id).local.close()
-        else:
+        elif operation != Operation.PROBE:
             self.streams[stream_id].handle_message(operation, body)
 
 

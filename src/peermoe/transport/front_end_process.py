@@ -45,6 +45,9 @@ class FrontEndServer:
 
     def _wait_for_batch(self) -> None:
         """A timer would have to remove the poller from the loop, and adding it again scans all sockets."""
+        if self.tasks.stopped.done():
+            # The channel has closed its descriptors.
+            return
         if (wait_s := self._read_at + _READ_INTERVAL_S - time.monotonic()) > 0 and not self._channel.unsent:
             select.select([sys.stdin], [], [], wait_s)
         self._read_at = time.monotonic()
@@ -68,6 +71,8 @@ class FrontEndServer:
                 task.add_done_callback(lambda _: self._close_stream(stream_id))
             else:
                 self._close_stream(stream_id)
+        elif operation == Operation.PROBE:
+            self._channel.send_message(Operation.PROBE, 0)
         elif operation == Operation.RELOAD_CREDENTIALS:
             self._context = self._create_context()
 
