@@ -425,9 +425,11 @@ class Scheduler:
         live = self._fleet.list_live_members()
         slowest_mbps = min((member.uplink_mbps for member in live), default=100.0)
         self.deadline_s = compute_deadline(self._state.genesis, self._config, slowest_mbps)
-        self._typical_training_s = statistics.median([member.trained_s for member in live] or [0.0])
+        durations_s = [member.trained_s for member in live]
+        # A clinic that has not trained has 0, which would lower the trainers' budget in every round.
+        self._typical_training_s = statistics.median([value for value in durations_s if value] or [0.0])
         if not self._config.deadline_s:
-            self.deadline_s = max(self.deadline_s, _DEADLINE_RATIO * self._typical_training_s)
+            self.deadline_s = max(self.deadline_s, _DEADLINE_RATIO * statistics.median(durations_s or [0.0]))
         if self._state.is_round_open and not self._is_same_run():
             self._context.outbox.append_record(RoundClosed(round=self._state.round_number))
             return
