@@ -382,19 +382,14 @@ def test_reconnections_in_an_outage_of_many_round_intervals_stay_within_the_allo
         network.run_until(lambda: count_live_clinics(network) == 3 and network.find_result(4))
 
 
-def run_slow_restart_loop(network, uptimes_s):
-    for uptime_s in uptimes_s * (24 // len(uptimes_s)):
-        for node in network.coordinators:
-            node.start_process(node.stop_process())
-        network.world.run_until(network.world.now + uptime_s)
-
-
-# Uptimes of 60 s are in tests/known_issues/test_token_waits.py.
-@pytest.mark.parametrize("uptimes_s", [[30], [5, 45, 25]])
+@pytest.mark.parametrize("uptimes_s", [[30], [60], [5, 45, 25]])
 def test_clinics_reconnect_after_a_slow_restart_loop(uptimes_s):
     with open_hourly_network(3) as network:
-        counter = ServerByteCounter(network)
-        run_slow_restart_loop(network, uptimes_s)
+        world, counter = network.world, ServerByteCounter(network)
+        for uptime_s in uptimes_s * (24 // len(uptimes_s)):
+            for node in network.coordinators:
+                node.start_process(node.stop_process())
+            world.run_until(world.now + uptime_s)
         wait_for_clinics(network, 1.5 * max(uptimes_s) + RESTART_TIMEOUT_S)
         assert counter.max_share < 1
 

@@ -11,7 +11,6 @@ from tests.deterministic import test_ledger_backlog as backlog
 from tests.deterministic import test_ledger_copies as copies
 from tests.deterministic.failover import find_active
 from tests.deterministic.floods import submit_delta
-from tests.deterministic.restart_loops import ServerByteCounter
 from tests.deterministic.test_history_download import open_network_with_stale_deltas
 from tests.deterministic.test_promotion_bytes import list_served_releases, promote_release
 from tests.support.known_bugs import expect_known_bug, mark_known_bug
@@ -81,17 +80,3 @@ def test_first_checkpoint_gets_its_third_copies_within_five_minutes_of_a_restart
         subjects = copies.call_service(schedule, coordinator, coordinator.service.list_under_replicated)
     with expect_known_bug():
         assert subjects == []
-
-
-def test_clinics_reconnect_after_both_coordinators_restarted_every_minute():
-    """The witnesses can elect the standby while the clinics spend their last tokens on the primary."""
-    uptime_s = 60
-    timeout_s = 1.5 * uptime_s + liveness.RESTART_TIMEOUT_S
-    with liveness.open_hourly_network(3) as network:
-        counter = ServerByteCounter(network)
-        liveness.run_slow_restart_loop(network, [uptime_s])
-        started_at = network.world.now
-        liveness.wait_for_clinics(network, timeout_s + liveness.EMPTY_BUCKETS_TIMEOUT_S)
-        assert counter.max_share < 1
-        with expect_known_bug():
-            assert network.world.now - started_at <= timeout_s

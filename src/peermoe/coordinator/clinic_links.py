@@ -11,6 +11,7 @@ from peermoe.coordinator.sessions import Sessions
 from peermoe.errors import RefusalError
 from peermoe.protocol import link
 from peermoe.transport.connection import Connection, Response
+from peermoe.transport.limiter import ByteLimiter
 
 _LINK_DECODER = msgspec.msgpack.Decoder(link.ClinicLinkMessage)
 
@@ -22,11 +23,26 @@ class ClinicLinks:
         self._lease = lease
         self._ledger = ledger
         self._connections: dict[Connection, None] = {}
+        # Those whose `Connected` has been answered with neither `Active` nor `Standby`.
+        self._unanswered: dict[Connection, None] = {}
         self._sessions: Sessions | None = None
         self._epoch = 0
 
+    async def announce_standby_role(self, limiter: ByteLimiter) -> None:
+        """Without `Standby`, a clinic dials no later address, even the active one, while its bucket is low.
+
+        With a fast refill, that wait lasts only seconds, so the late answer is omitted.
+        """
+        while await self._ledger.changed.wait_until(
+            lambda: self._unanswered and limiter.is_refill_slow and self._ledger.find_leader()
+        ):
+            connections, self._unanswered = self._unanswered, {}
+            for connection in connections:
+                connection.send_notification(link.Standby())
+
     def start_epoch(self, epoch: int, sessions: Sessions) -> None:
         self._epoch, self._sessions = epoch, sessions
+        self._unanswered.clear()
         grant_count = self._ledger.count_free_grants()
         for connection in self._connections:
             connection.send_notification(link.Active(epoch, grant_count))
@@ -63,11 +79,17 @@ class ClinicLinks:
             case link.Connected(evidence) if connection not in self._connections:
                 self._ledger.loss_gate.add_evidence(connection, evidence)
                 self._connections[connection] = None
-                connection.closed.add_done_callback(lambda _: self._connections.pop(connection))
+                connection.closed.add_done_callback(lambda _: self._remove_connection(connection))
                 if self._sessions:
                     connection.send_notification(link.Active(self._epoch, self._ledger.count_free_grants()))
                 elif self._ledger.find_leader():
                     connection.send_notification(link.Standby())
+                else:
+                    self._unanswered[connection] = None
+
+    def _remove_connection(self, connection: Connection) -> None:
+        del self._connections[connection]
+        self._unanswered.pop(connection, None)
 
     def _get_sessions(self) -> Sessions:
         if self._sessions is None:

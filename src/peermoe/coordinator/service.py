@@ -133,6 +133,7 @@ class CoordinatorService:
         tasks.start_service(self._lease.measure_stalls())
         tasks.start_service(self._run_epochs())
         tasks.start_task(self._record_standby_role())
+        tasks.start_service(self._clinic_links.announce_standby_role(self.limiter))
         self.leader_watch = LeaderWatch(self.ledger, config.rounds.interval_s, environment.get_wall_time)
         tasks.start_service(self.leader_watch.watch_rounds())
 
