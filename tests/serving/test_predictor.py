@@ -14,7 +14,7 @@ from peermoe.model.protocol import SHARED
 from peermoe.serving.api import PredictionApi
 from peermoe.serving.bundle import Bundle
 from peermoe.serving.prediction import Predictor
-from peermoe.serving.versions import ServedVersion
+from peermoe.serving.versions import ServedVersion, Snapshot
 
 SPEC = Mock(labels=["even", "odd"], columns=(), fhir_sources=(), get_columns=tuple)
 
@@ -54,6 +54,27 @@ async def test_large_request_lets_a_small_one_pass_and_keeps_its_versions():
     predictions = (await large)["predictions"]
     assert [prediction["label"] for prediction in predictions] == ["odd", "even"] * 5_000
     assert {prediction["experts"][0]["version"] for prediction in predictions} == {1}
+
+
+@pytest.mark.parametrize(
+    ("is_inline", "note_count", "expected_experts"),
+    [(True, 3, {SHARED, 0, 1, 2}), (True, 2, {SHARED}), (False, 3, {SHARED})],
+)
+def test_only_a_large_batch_of_a_small_model_loads_its_experts_before_routing(
+    is_inline, note_count, expected_experts
+):
+    versions = Snapshot(lambda expert: ServedVersion(expert, 1, "", bytes, {}))
+    experts_at_routing = set()
+
+    class RecordingModel(ParityModel):
+        def route_texts(self, texts, shared):
+            experts_at_routing.update(versions)
+            return super().route_texts(texts, shared)
+
+    bundle = Bundle(Mock(expert_count=3), versions, RecordingModel(), {}, (), None, is_inline)
+    _, predictions = bundle.predict_notes(["1"] * note_count)
+    assert experts_at_routing == expected_experts
+    assert [row["label"] for row in predictions.format_rows(SPEC.labels)] == ["odd"] * note_count
 
 
 @pytest.mark.parametrize("large_count", [1_000, 10_000])

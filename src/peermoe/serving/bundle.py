@@ -13,7 +13,7 @@ from peermoe.model.prediction import Predictions, compute_predictions
 from peermoe.model.protocol import SHARED, ModelSpec, RoutedBatch, Tensors, Trainer
 from peermoe.model.tensor_file import FileContent
 from peermoe.protocol.answers import Channel
-from peermoe.serving.versions import LazyTensors, ServedVersion
+from peermoe.serving.versions import LazyTensors, ServedVersion, Snapshot
 
 
 class Bundle(NamedTuple):
@@ -51,6 +51,10 @@ class Bundle(NamedTuple):
 
     def predict_notes(self, texts: Sequence[Note]) -> tuple[RoutedBatch, Predictions]:
         shared = self.versions[SHARED].tensors
+        if self.is_inline and isinstance(self.versions, Snapshot) and len(texts) >= self.spec.expert_count:
+            # Load every expert now: the next bundle may replace a mirrored package during `route_texts`.
+            for expert in range(self.spec.expert_count):
+                self.versions.load_tensors(expert)
         batch = self.trainer.route_texts(texts, shared)
         experts = {int(e): self.versions[int(e)].tensors for e in set[int]().union(*batch.experts)}
         return batch, compute_predictions(self.trainer, texts, batch, shared, experts, self.initial_experts)
