@@ -6,8 +6,9 @@
 
 **Cause.** Text that might be visible was kept. That is safe for a finding, but not for a denial.
 
-**Fix.** In such text, a negation cue and the rest of its clause are dropped, and so is an empty check box. A denied vital function such as `no pulse` is a finding, and stays.
+**Fix.** In such text, a negation cue is dropped, and so is an empty check box. A denied vital function such as `no pulse` is a finding, and stays.
+The first fix dropped the rest of the clause too. Another tester showed that `No fever but chest pain` then lost its finding, and got acuity 5.
 
-**Cost.** A denial that a script really reveals is not read, as in 0.5.0.
+**Cost.** What such text denies is read as a finding, which can make a note more urgent.
 
 **Test.** `tests/text/test_markup.py`

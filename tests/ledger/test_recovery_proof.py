@@ -145,6 +145,15 @@ def test_witness_stays_in_its_domain_after_its_host_is_revoked(witnesses, host):
     assert writer.replicate_log("abce")
 
 
+def test_addition_counts_the_witness_of_a_revoked_host():
+    state = replay_batches([create_genesis_batch(create_genesis("abcdef"))])
+    for name, domain in zip("abcdefg", "xxyyzzx", strict=True):
+        state.apply_record(ClinicJoined(clinic=name, key=name, domain=domain, witness=name))
+    state.apply_record(NodeRevoked(name="a", role="clinic", keys=("a",), reason="left"))
+    assert state.membership.choose_additions(["g"], state.domains.get_host_domain) == ["g"]
+    assert state.choose_witness_additions(["g"]) == []
+
+
 @pytest.mark.parametrize("layout", ["xxxyy", "xxxxy", "xxxxx"])
 def test_smaller_of_two_domains_can_fail(witnesses, layout):
     writer = declare_domains(witnesses, layout)

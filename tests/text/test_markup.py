@@ -87,6 +87,8 @@ def test_conditional_or_overridden_hiding_keeps_text(text):
     [
         *((denial, "seizure") for denial in ("denies ", "<b>No </b>", "(-)", "<input type=checkbox>")),
         ("no pulse, ", "no pulse, seizure"),
+        ("w/o ", "seizure"),
+        ("no fever but chest pain, ", "fever but chest pain, seizure"),
     ],
 )
 def test_text_that_may_be_hidden_denies_no_finding(head, attributes, content, expected):

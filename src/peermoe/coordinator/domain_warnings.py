@@ -75,7 +75,7 @@ def list_domain_warnings(
         warnings.append(
             "The loss of the coordinator's domain would stop training, because it has no standby."
         )
-    allowed = state.membership.choose_additions(ready_witnesses, index.get_host_domain)
+    allowed = state.choose_witness_additions(ready_witnesses)
     if (waiting := sorted(set(ready_witnesses) - set(allowed))) and not state.joining_witnesses:
         warnings.append(
             f"The ledger has not added {', '.join(waiting)}, because the loss of a domain would then be "

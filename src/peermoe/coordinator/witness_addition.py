@@ -37,11 +37,9 @@ async def add_witnesses(
                 # The previous witnesses decide until a majority of them has stored the first record.
                 await wait_for_commit()
                 core.send_event(EnrolmentDecided([WitnessesAdded(names=state.joining_witnesses)]))
-        elif (
-            names := state.membership.choose_additions(
-                list_ready_witnesses(ledger), state.domains.get_host_domain
-            )
-        ) and ledger.can_commit(ledger.connections.keys() - ledger.list_stalled_witnesses(), names):
+        elif (names := state.choose_witness_additions(list_ready_witnesses(ledger))) and ledger.can_commit(
+            ledger.connections.keys() - ledger.list_stalled_witnesses(), names
+        ):
             with contextlib.suppress(RefusalError):
                 core.send_event(EnrolmentDecided([WitnessesJoining(names=tuple(names))]))
                 continue

@@ -565,6 +565,11 @@ class LedgerState(msgspec.Struct, kw_only=True, dict=True):
         _check_rule(key not in self.revoked_keys, "the key is revoked", name)
         self.keys.setdefault(role, {}).setdefault(name, set()).add(key)
 
+    def choose_witness_additions(self, ready: Collection[str]) -> list[str]:
+        """The record's own rule does not count the witnesses of revoked hosts, so both rules apply."""
+        names = self.membership.choose_additions(ready, self.domains.get_witness_domain)
+        return self.membership.choose_additions(names, self.domains.get_host_domain)
+
     def _record_former_domains(self, domains: dict[str, str]) -> None:
         """A domain may keep the key shares of a member that has left it."""
         for chain in self.lineages.values() if domains else ():

@@ -54,19 +54,19 @@ _STRUCK_PATTERN: Final = re.compile(
 )
 # A database or an interface may have escaped a document once more.
 _MAX_PASS_COUNT: Final = 2
-# A negation cue or sign, and the rest of its clause.
+# A negation cue or sign. The group is the text that it may deny.
 _DENIAL_PATTERN: Final = re.compile(
-    rf"(?:(?<![\w/])(?:{b'|'.join(sorted(PREFIX_CUES | ANSWER_CUES)).decode()})(?![\w/])"
-    r"|\(-\)|\[[- ]?\]|^\s*+-(?=\s*+$))[^.;\n]*+",
+    rf"(?:(?<![\w/])(?:{b'|'.join(sorted(PREFIX_CUES | ANSWER_CUES)).decode()}|w/o)(?![\w/])"
+    r"|\(-\)|\[[- ]?\]|^\s*+-(?=\s*+$))(?=([^.,;\n]{0,80}))",
     re.I,
 )
 
 
 def _remove_denials(text: str) -> str:
-    """A denied vital function, as in `no pulse`, is a finding and stays."""
+    """Remove only the cues, because the words after one may be findings. That of `no pulse` stays."""
 
     def replace_denial(match: re.Match[str]) -> str:
-        words = re.findall(rb"[a-z]+", match[0].lower().encode(errors="replace"))
+        words = re.findall(rb"[a-z]+", match[1].lower().encode(errors="replace"))
         return "" if SUBJECT_WORDS.isdisjoint(words) else match[0]
 
     return _DENIAL_PATTERN.sub(replace_denial, text)
