@@ -143,6 +143,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A SQL source is a CSV file that the clinic writes](sql-source.md)
 - [Storage peers](storage-peers.md)
 - [Structured columns](structured-columns.md)
+- [Subscriptions at the current roots](step-routes.md)
 - [Suspected limits of masks and of the fleet](suspected-limits.md)
 - [The test suite on two cores](test-suite.md)
 - [The third final check](final-check-3.md)

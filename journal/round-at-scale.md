@@ -167,3 +167,66 @@ as far as the budget allows. `storage-peers` and `failure-at-peak` take 26 machi
 
 The round's design has not changed since c87b48f7, so its tables above are the ones before this work.
 One short run of the first changes comes before the comparison, with a profile of the coordinator, so that what it finds can still be fixed.
+
+## Release 0.6.0
+
+`full-size`, rounds 3 to 12, on the same 126 Zen 4 machines, in this order. Each pair shares a seed. The checker found no violation, and the worst round included 99.5%, and 99.4% of the slowest tier.
+
+| Commit | p99; as reported; worst round | All listed; all current | The coordinator's CPU-s | Steal: median machine; coordinator's |
+|---|---|---|---|---|
+| 49f2097e | 4.39; 4.12; 5.26 s | 4.7; 7.3 s | 7.9 | 11; 11% |
+| 75e0884c | **3.35**; 2.88; 3.92 s | 3.8; 5.8 s | 8.0 | 10; 22% |
+| 49f2097e | 4.19; 4.16; 5.22 s | 4.6; 5.8 s | 7.0 | 8; 11% |
+| 75e0884c | **3.27**; 3.07; 3.83 s | 4.2; 5.9 s | 9.8 | 10; 12% |
+| 49f2097e | 3.78; 3.72; 5.65 s | 4.2; 6.9 s | 5.6 | 16; 7% |
+| 75e0884c | **3.07**; 2.74; 4.29 s | 3.4; 6.0 s | 5.8 | 15; 8% |
+
+The p99 fell by 19 to 24% in each pair, and is still 2.8 to 3.0 times the limit of 1.1 s. All current was no better in the second pair. The coordinator's total CPU time rose, because the front ends add to it.
+Release 0.4.0 took 3.24 s on its first cluster, so these machines are slower than those.
+
+A first run of 75e0884c preceded these. We overwrote its coordinator's record before we had copied it, so it has no figures; its rounds closed after 5.4 to 7.6 s, like the other three.
+The short run of a2c0c54f, on other machines with 2% steal at the coordinator, took 2.64 s, with all current at 4.6 s. We do not know whether the machines explain all of that difference, or the later changes a part.
+One of those, the broadcast's wait for the last followers, may delay "all listed" by 0.18 s, and was never timed alone.
+
+| `neural`, the second pair | 49f2097e: 50%, 90%, last | Computing, sending, waiting | 75e0884c | Computing, sending, waiting | For |
+|---|---|---|---|---|---|
+| trained and declared | 0.78, 1.41, 1.95 | 0.22, 0.15, 0.50 | 0.51, 0.67, 1.49 | 0.16, 0.12, 0.28 | the opening, and the coordinator's reading |
+| saved | 1.46, 1.73, 2.90 | 0.05, 0.03, 0.57 | 1.13, 1.31, 2.05 | 0.07, 0.07, 0.55 | the holders, and the group's pass at the coordinator |
+| sealed | 2.40, 2.62, 2.99 | 0.10, 0.07, 0.87 | 1.87, 1.99, 2.05 | 0.04, 0.03, 0.52 | the last authors, and the seals' queue |
+| committed | 2.94, 3.07, 3.35 | 0.07, 0.07, 0.35 | 2.22, 2.24, 2.42 | 0.03, 0.05, 0.33 | the sums and the commit |
+| served | 3.46, 3.89, 6.77 | 0.12, 0.10, 0.26 | 2.50, 2.67, 14.1 | 0.06, 0.05, 0.19 | its heads, and a prediction within 20 ms |
+| The coordinator | | 3.61, 0.04, 0.24 | | 2.49, 0.01, 0.20 | |
+
+No phase spent over 0.01 s on the disk. The coordinator's computing now includes its front ends.
+
+`transformer` ran last on those machines, once, with its default batches: p99 **4.68 s** (4.56 as reported), all listed 5.2 s, all current 7.5 s, and at least 99.7% included. That is 1.95 times its limit of 2.4 s, although the limit
+still counts the former training time. The budget allowed no run of 49f2097e beside it, so its 6.7 s are no controlled comparison.
+
+| `transformer`, 75e0884c | 50% | 90% | Last | Computing | Sending | Disk | Waiting | For |
+|---|---|---|---|---|---|---|---|---|
+| trained and declared | 0.66 | 1.18 | 2.44 | 0.45 | 0.09 | 0.00 | 0.19 | the opening |
+| saved | 1.54 | 1.85 | 3.14 | 0.12 | 0.32 | 0.00 | 0.42 | the holders and the coordinator |
+| sealed | 2.60 | 2.60 | 3.14 | 0.09 | 0.09 | 0.00 | 0.87 | the general expert's last authors, mostly rural ones that upload for a second |
+| committed | 3.17 | 3.17 | 3.26 | 0.07 | 0.16 | 0.00 | 0.41 | the last groups' sums |
+| served | 3.76 | 4.22 | 5.89 | 0.18 | 0.17 | 0.00 | 0.21 | the step, the fit, and a prediction within 40 ms |
+| The coordinator | | | | 3.15 | 0.05 | 0.00 | 1.01 | |
+
+**Why the last ones were last.** The last authors had trained for two to four times the median, or had needed over a second to save. The last clinics to be served had reported on time, and then missed the
+prediction's limit for 5 to 90 s at under 50% of a core, which points to the machines that lost two thirds of their time to the hypervisor. The samples add 0.2 to 0.5 s to the reported p99.
+
+**Each change's own gain** was measured only in smaller benchmarks, and some changes have none:
+
+| Change | Its own gain |
+|---|---|
+| [Reports and records by group](group-saves.md) | A quarter of the reports' messages, and an eighth of the rule checks. The gain in CPU time is within the noise. Seals by group [existed](early-batches.md). |
+| [Front ends](front-ends.md) | 18% of the main thread, for 9% more CPU time in all |
+| [Less work in the peak](round-peak.md) | About 0.2 CPU-s a round at 1,000 clinics, and 30 at 12,000 |
+| [Subscriptions at the current roots](step-routes.md) | Unpushed steps fell from 3.3 to 0.2% (simulated) |
+| [The holders' path](holder-path.md) | A third of a storage peer's CPU time |
+| [Kernels for `neural`](neural-kernels.md) and [for BERT](transformer-kernels.md) | A note's encoder: 5.1 to 3.2 ms. The transformer's training: 0.9 to 0.33 CPU-s. |
+
+**What stands in the way.** The wrong guess was that reports dominate the coordinator. Saves took a sixth of its time, and seals, plans and commits cost more for each contribution than its save does.
+The clinics still wait for 1.9 of the first 2.7 s, while the coordinator computes for nearly all of that time. Its core alone replays a round in 1.0 CPU-s with a flat profile, so the targets need the pending
+contributions in arrays, in the ledger's state too, or a coordinator that is divided by expert.
+
+The 200-clinic runs (d76cbaa3, 27 machines) are in [performance.md](../docs/performance.md#the-round). In its first four counted rounds, `storage-peers` took 7.4 to 10.4 s with 49f2097e, and 3.2 to 4.1 s now.
