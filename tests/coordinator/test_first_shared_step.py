@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from peermoe.coordinator.shared_reducer import SharedReducer
 from peermoe.enrolment.genesis import compute_initial_digests
 from peermoe.ledger.models import compute_model_id
 from peermoe.ledger.records import ModelDescription
@@ -23,6 +24,21 @@ def check_next_shared_step(network):
     assert network.run_round().closed_s < 5
     assert state.get_head(SHARED).number == version + 1
     assert counter.max_share < 1
+
+
+def test_first_round_opens_after_the_download_of_the_shared_parts(monkeypatch):
+    """The set-up's tokens expire when round 1 opens, and its grant does not cover the download."""
+    download_weights, round_numbers = SharedReducer._download_weights, []
+
+    async def download_after_delay(reducer):
+        await asyncio.sleep(3)
+        await download_weights(reducer)
+        round_numbers.append(reducer._view.state.round_number)
+
+    monkeypatch.setattr(SharedReducer, "_download_weights", download_after_delay)
+    with open_hourly_network(3) as network:
+        assert round_numbers[0] == 0
+        assert network.get_context().state.get_head(SHARED).number == 2
 
 
 @pytest.mark.parametrize("clinic_count", [3, 5])

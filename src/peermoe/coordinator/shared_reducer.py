@@ -19,6 +19,7 @@ from peermoe.coordinator.core import events
 from peermoe.coordinator.core_driver import CoreDriver
 from peermoe.coordinator.shared_cache import SharedWeightsCache
 from peermoe.coordinator.unmasking import fetch_mask_sum
+from peermoe.durations import OPERATION_TIMEOUT_S
 from peermoe.errors import RefusalError
 from peermoe.masking.shared_parts import SumTerms
 from peermoe.model import aggregation
@@ -120,6 +121,12 @@ class SharedReducer:
         if requested_size := self._aggregator.get_sample_size(round_number, tensors):
             self._update_layout = Layout(self._aggregator.get_update_shapes(tensors))
         size, prefetch = None, None
+        if round_number == 1 and requested_size and not weights and self._limiter.is_refill_slow:
+            # The grant of round 1 may not cover the download too, so it opens only after the download.
+            await self._changed.wait_until(lambda: self._sessions)
+            if self._count_tokens() >= 0:
+                prefetch = self._tasks.start_task(self._download_weights())
+                await asyncio.wait([prefetch], timeout=OPERATION_TIMEOUT_S)
         while (current := self._view.get_round()) is None or current.number < round_number:
             if size != (size := requested_size and self._limit_sample_size(requested_size)):
                 self._set_sample_size(size)
